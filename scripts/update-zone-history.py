@@ -8,7 +8,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from zoneinfo import ZoneInfo
 
-HISTORY_PATH = Path(__file__).parent.parent / "crates/sql/src/datetime/zone_history.txt"
+HISTORY_PATH = Path(__file__).parent.parent / "crates/sql-core/src/datetime/zone_history.txt"
 START_SECONDS = -5_000_000_000
 STEP_SECONDS = 86_400
 

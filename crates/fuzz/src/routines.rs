@@ -15,7 +15,7 @@ const BODIES: [&str; 7] = [
 pub const ROUTINE_BODIES: Target = Target {
     name: "routine-bodies",
     run: |input| {
-        tenure_sql::procedural::may_call_stored_routine(input);
+        tenure_sql::routines::may_call_stored_routine(input);
         str::from_utf8(input).is_ok_and(|body| tenure_plpgsql::check_block_syntax(body).is_ok())
     },
     list_seeds: || BODIES.map(Vec::from).into(),

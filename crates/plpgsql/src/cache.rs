@@ -7,7 +7,7 @@ use std::sync::Arc;
 use hashlink::LinkedHashMap;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::TypeOid;
-use tenure_sql::procedural::{MemoryReservation, NestedStatement, RowShape, StoredRoutine};
+use tenure_sql::routines::{MemoryReservation, NestedStatement, RowShape, StoredRoutine};
 use tenure_sql::{Environment, SearchPath, Type};
 
 use crate::DividedQuery;

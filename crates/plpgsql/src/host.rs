@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{CursorId, NoticeLevel, Settings};
-use tenure_sql::procedural::{FetchedCalls, RowSet};
+use tenure_sql::routines::{FetchedCalls, RowSet};
 use tenure_sql::schema::Schema;
 use tenure_sql::{Environment, SearchPath, Translation, Value};
 

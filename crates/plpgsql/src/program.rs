@@ -2,7 +2,7 @@
 
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::NoticeLevel;
-use tenure_sql::procedural::ConflictPolicy;
+use tenure_sql::routines::ConflictPolicy;
 
 /// The slot of `FOUND`. The parameters, or else [`TRIGGER_VARIABLES`], follow it.
 pub const FOUND_SLOT: usize = 0;
@@ -47,7 +47,7 @@ pub type Scope = Option<usize>;
 
 pub struct NameEntry {
     pub name: String,
-    /// That of the block, loop or routine that declares the name.
+    /// The label of the block, loop or routine that declares the name.
     pub label: Option<String>,
     pub slot: usize,
     pub outer_scope: Scope,
@@ -151,7 +151,7 @@ pub struct Block {
     pub declarations: Vec<Declaration>,
     pub statements: Vec<Statement>,
     pub handlers: Vec<Handler>,
-    /// The slot of the handlers' `SQLSTATE`. That of `SQLERRM` follows it.
+    /// The slot of the handlers' `SQLSTATE`. The slot of `SQLERRM` follows it.
     pub state_slot: usize,
 }
 

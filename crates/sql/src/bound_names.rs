@@ -1,13 +1,13 @@
 //! A `regclass` literal in a stored definition, which is bound to a qualified name when it is stored.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::abbreviate_text;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::search_path::parse_names;
+use tenure_sql_core::value::Value;
 
-use crate::errors::abbreviate_text;
-use crate::lexer::Lexer;
-use crate::quoting::quote_name;
 use crate::schema::{Namespace, Schema};
-use crate::search_path::parse_names;
-use crate::value::Value;
 
 /// The text before the qualified name. This is a stored format.
 pub(crate) const BOUND_NAME_PREFIX: &str = "tenure_catalog('bound_relation', ";

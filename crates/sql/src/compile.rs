@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::builtins::Volatility;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::types::{FIRST_USER_OID, RecordType, Type, TypeBody, split_user_oid};
 
-use crate::errors::create_unsupported_error;
 use crate::generate::Naming;
-use crate::identifier::Identifier;
 use crate::parse::{parse_data_statement, parse_expression, parse_query};
 use crate::resolve::{Binding, Resolver, RoutineScope};
-use crate::routines::Volatility;
 use crate::schema::{Namespace, Relation, Schema};
-use crate::types::{FIRST_USER_OID, RecordType, Type, TypeBody, split_user_oid};
 
 pub(crate) struct CompiledExpression {
     /// One operand in SQLite's dialect.
@@ -34,7 +34,7 @@ pub(crate) struct CompiledQuery {
     pub ascii_columns: Vec<usize>,
     /// The domain of each column that has one, by index.
     pub domain_oids: BTreeMap<usize, TypeOid>,
-    /// The same for the elements of each array.
+    /// The domain of the elements of each array column that has one, by index.
     pub element_domain_oids: BTreeMap<usize, TypeOid>,
     /// The tables and views that it names, once for each use.
     pub relations: Vec<Arc<Relation>>,

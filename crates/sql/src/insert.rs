@@ -4,8 +4,8 @@
 
 use std::ops::Range;
 
-use crate::cursor::Cursor;
-use crate::quoting::unquote_text;
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::token_stream::TokenCursor;
 
 /// The SQL function that returns what `last_insert_rowid()` did before the statement.
 pub const INITIAL_ROWID_FUNCTION: &str = "tenure_initial_rowid";
@@ -19,7 +19,7 @@ pub const IS_UPDATED_FUNCTION: &str = "tenure_is_updated";
 pub fn format_with_initial_rowid(sql: &str) -> Option<String> {
     let query = find_source_query(sql)?;
     let (mut cursor, mut result, mut copied_end) =
-        (Cursor::new(&sql[query.clone()]), String::new(), 0);
+        (TokenCursor::new(&sql[query.clone()]), String::new(), 0);
     while let Some(token) = cursor.advance() {
         if token.is_name()
             && unquote_text(token.text).eq_ignore_ascii_case("last_insert_rowid")
@@ -37,10 +37,10 @@ pub fn format_with_initial_rowid(sql: &str) -> Option<String> {
 
 /// Returns `None` unless `sql` is an `INSERT` or `REPLACE` whose source can have several rows.
 fn find_source_query(sql: &str) -> Option<Range<usize>> {
-    let is_at_end = |cursor: &Cursor<'_>| {
+    let is_at_end = |cursor: &TokenCursor<'_>| {
         cursor.peek().is_none() || cursor.is_at("RETURNING") || cursor.is_at_phrase("ON CONFLICT")
     };
-    let mut cursor = Cursor::new(sql);
+    let mut cursor = TokenCursor::new(sql);
     cursor.take_until(&["INTO"]).ok()?;
     cursor.accept("INTO").then(|| cursor.advance())?;
     for prefix in [".", "AS"] {
@@ -48,7 +48,7 @@ fn find_source_query(sql: &str) -> Option<Range<usize>> {
             cursor.advance();
         }
     }
-    cursor.take_optional_list(Cursor::take_name).ok()?;
+    cursor.take_optional_list(TokenCursor::take_name).ok()?;
     let (start, mut row_cursor) = (cursor.get_consumed_end(), cursor.clone());
     if row_cursor.accept("VALUES")
         && row_cursor

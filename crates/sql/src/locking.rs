@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::create_unsupported_error;
 use tenure_transaction::{SortOrder, TableMode};
 
 use crate::ddl::{get_relation, list_view_sources};
-use crate::errors::create_unsupported_error;
 use crate::schema::definition::Parser;
 use crate::schema::{Namespace, RelationKind, Schema};
 

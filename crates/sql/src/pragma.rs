@@ -1,6 +1,6 @@
 //! The result types of PRAGMAs.
 
-use crate::types::Type;
+use tenure_sql_core::types::Type;
 
 /// Returns the type of a PRAGMA's result column, for which SQLite declares none.
 pub(crate) fn find_pragma_column_type(name: &str) -> Type {

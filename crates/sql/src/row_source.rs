@@ -7,15 +7,15 @@
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::codec::format_value;
+use tenure_sql_core::environment::{Environment, SystemCatalog};
+use tenure_sql_core::errors::{abbreviate_text, create_argument_error};
+use tenure_sql_core::functions::{Rows, SET_FUNCTIONS};
+use tenure_sql_core::routines::calls::{ROUTINE_ROWS, start_routine_rows};
+use tenure_sql_core::value::{Row, Value};
 
 use crate::catalog::find_system_table;
-use crate::codec::format_value;
-use crate::environment::{Environment, SystemCatalog};
-use crate::errors::{abbreviate_text, create_argument_error};
-use crate::functions::{Rows, SET_FUNCTIONS};
-use crate::procedural::MemoryMeter;
-use crate::procedural::calls::{ROUTINE_ROWS, start_routine_rows};
-use crate::value::{Row, Value};
+use crate::routines::MemoryMeter;
 
 /// Stored views contain this name. Its prefix keeps a client from creating a table with it.
 pub const ROW_SOURCE_TABLE: &str = "sqlite_tenure_rows";

@@ -9,16 +9,18 @@ use std::borrow::Cow;
 
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Format, TypeOid};
+use tenure_sql_core::builtins::{
+    CastContext, convert_constant, convert_literal, parse_number_literal,
+};
+use tenure_sql_core::codec::decode_parameter;
+use tenure_sql_core::environment::{Environment, NoEnvironment};
+use tenure_sql_core::lexer::{Kind, Lexer, Token};
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
-use crate::codec::decode_parameter;
-use crate::environment::{Environment, NoEnvironment};
-use crate::lexer::{Kind, Lexer, Token};
-use crate::quoting::unquote_text;
-use crate::routines::{CastContext, convert_constant, convert_literal, parse_number_literal};
 use crate::schema::Schema;
 use crate::translate::{ParameterSource, Translation, translate};
-use crate::types::Type;
-use crate::value::Value;
 
 /// Extraction cannot yield, and its memory is not accounted.
 const MAX_SQL_SIZE: usize = 256 << 10;

@@ -2,25 +2,19 @@
 //! writes the SQLite messages that this reads.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::codec::{format_text, format_value, parse_untyped};
+use tenure_sql_core::environment::Environment;
+use tenure_sql_core::lexer::Kind;
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::token_stream::TokenCursor;
+use tenure_sql_core::value::Value;
+use tenure_sql_core::violation_messages::{create_error, take_names, take_text};
 
 use crate::catalog::format_index_keys;
-use crate::codec::{format_text, format_value, parse_untyped};
-use crate::cursor::Cursor;
-use crate::environment::Environment;
-use crate::lexer::Kind;
-use crate::quoting::{quote_string, unquote_text};
 use crate::schema::definition::{
     IndexDefinition, KeyKind, RECHECK_PREFIX, TableDefinition, join_items,
 };
-use crate::schema::{
-    Namespace, ObjectKind, Schema, SchemaCache, SchemaSource, StoredObject, split_stored_name,
-};
-use crate::search_path::PUBLIC_SCHEMA;
-use crate::value::Value;
-
-/// Follows the name of a table in that of the copy into which `ALTER TABLE` writes its rows.
-pub(crate) const REBUILT_TABLE_SUFFIX: &str = " (altered)";
-const EXISTING_ROW_PREFIX: &str = "a row violates the new constraint ";
+use crate::schema::{Namespace, ObjectKind, Schema, SchemaCache, SchemaSource, split_stored_name};
 
 /// Returns any other `error` unchanged, and also one whose constraint the schema of `source` lacks.
 pub fn describe_violation(
@@ -55,27 +49,6 @@ pub fn describe_violation(
     description.unwrap_or(error)
 }
 
-/// Returns the message for a row of `table` that violates the new constraint, or the `NOT NULL` of the column, `name`.
-pub(crate) fn format_existing_violation(table: &StoredObject, name: &str) -> String {
-    let names = [table.namespace.get_sqlite_name(), &table.name, name].map(quote_string);
-    [EXISTING_ROW_PREFIX, &names.join(" ")].concat()
-}
-
-/// Returns `None` unless `message` is a result of [`format_existing_violation`].
-pub(crate) fn describe_existing_violation(state: SqlState, message: &str) -> Option<SqlError> {
-    let text = message.strip_prefix(EXISTING_ROW_PREFIX)?;
-    let (namespace, table_name, name) = take_names(&mut Cursor::for_stored(text))?;
-    let (table, mut error) = create_error(state, namespace, &table_name);
-    if state == SqlState::NOT_NULL_VIOLATION {
-        error.message = format!("column \"{name}\" of relation \"{table}\" contains null values");
-        error.diagnostics.column = Some(name);
-        return Some(error);
-    }
-    error.message =
-        format!("constraint \"{name}\" of relation \"{table}\" is violated by some row");
-    Some(error.with_constraint(&name))
-}
-
 /// A stored definition has only the message of a domain's violation.
 fn add_domain_fields(mut error: SqlError, schema: Schema<'_>) -> SqlError {
     if error.diagnostics.schema.is_some() || !error.message.contains("domain ") {
@@ -92,38 +65,7 @@ fn add_domain_fields(mut error: SqlError, schema: Schema<'_>) -> SqlError {
     error
 }
 
-/// Returns the table's own name, and an error with its fields and without a message.
-fn create_error(state: SqlState, namespace: Namespace, stored_name: &str) -> (&str, SqlError) {
-    let (schema, table) = split_stored_name(stored_name);
-    let table = table.strip_suffix(REBUILT_TABLE_SUFFIX).unwrap_or(table);
-    let default_schema = if namespace == Namespace::Temp {
-        "pg_temp"
-    } else {
-        PUBLIC_SCHEMA
-    };
-    (
-        table,
-        SqlError::new(state, "").with_table(schema.unwrap_or(default_schema), table),
-    )
-}
-
-fn take_text(cursor: &mut Cursor<'_>) -> Option<String> {
-    let token = cursor
-        .take_if(|token| matches!(token.kind, Kind::String | Kind::QuotedName))
-        .ok()?;
-    Some(unquote_text(token.text).into_owned())
-}
-
-/// Consumes the names of a database, a table, and a check or an index.
-fn take_names(cursor: &mut Cursor<'_>) -> Option<(Namespace, String, String)> {
-    Some((
-        Namespace::from_name(&take_text(cursor)?)?,
-        take_text(cursor)?,
-        take_text(cursor)?,
-    ))
-}
-
-fn take_value(cursor: &mut Cursor<'_>) -> Option<Value<'static>> {
+fn take_value(cursor: &mut TokenCursor<'_>) -> Option<Value<'static>> {
     cursor.accept_any(&["=", ","]).then_some(())?;
     let (kind, text) = (cursor.peek()?.kind, cursor.take_until(&[","]).ok()?);
     Some(match kind {
@@ -139,7 +81,7 @@ fn describe_duplicate(
     schema: Schema<'_>,
     environment: &dyn Environment,
 ) -> Option<SqlError> {
-    let mut cursor = Cursor::for_stored(text);
+    let mut cursor = TokenCursor::for_stored(text);
     let (namespace, table_name, index_name) = take_names(&mut cursor)?;
     // Only an index build lists no key.
     let is_index_build = cursor.peek().is_none() && !index_name.is_empty();
@@ -200,7 +142,7 @@ fn describe_duplicate(
 }
 
 fn describe_check(text: &str) -> Option<SqlError> {
-    let (namespace, table_name, name) = take_names(&mut Cursor::for_stored(text))?;
+    let (namespace, table_name, name) = take_names(&mut TokenCursor::for_stored(text))?;
     let (name, (table, mut error)) = (
         name.trim_start_matches(RECHECK_PREFIX),
         create_error(SqlState::CHECK_VIOLATION, namespace, &table_name),
@@ -232,7 +174,7 @@ fn describe_null(text: &str, schema: Schema<'_>) -> Option<SqlError> {
 }
 
 fn describe_foreign_key(text: &str) -> Option<SqlError> {
-    let mut cursor = Cursor::for_stored(text);
+    let mut cursor = TokenCursor::for_stored(text);
     let name = take_text(&mut cursor).filter(|_| cursor.accept("of table"))?;
     let table_name = take_text(&mut cursor)?;
     let (table, mut error) = create_error(

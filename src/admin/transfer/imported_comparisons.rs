@@ -6,10 +6,10 @@ use anyhow::bail;
 use rusqlite::Connection;
 use rusqlite::types::{Value as SqliteValue, ValueRef};
 use tenure_engine::convert_result;
-use tenure_sql::portable::{
+use tenure_sql::{Type, Value};
+use tenure_sql_portable::{
     COLUMN_PARAMETER, Operand, Operator, SAMPLE_TIME, TypedColumn, TypedTable, list_comparisons,
 };
-use tenure_sql::{Type, Value};
 
 use super::imported_values::{TableConversion, convert_stored_value, evaluate_with_affinity};
 use super::schema_edit::{SchemaObject, quote_name};

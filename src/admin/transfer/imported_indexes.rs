@@ -6,7 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use anyhow::Context;
 use rusqlite::Connection;
 use serde_json::json;
-use tenure_sql::portable::{TypedTable, find_content_table};
+use tenure_sql_portable::{TypedTable, find_content_table};
 
 use super::imported_values::TableConversion;
 use super::schema_edit::{list_objects, quote_name};

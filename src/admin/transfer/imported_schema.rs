@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, anyhow, bail, ensure};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension};
-use tenure_sql::portable::{
+use tenure_sql_portable::{
     TypedTable, list_changed_names, remove_outdated_sources, restore_exported_sql,
 };
 

@@ -9,8 +9,8 @@ use rusqlite::functions::FunctionFlags;
 use rusqlite::types::{Value as SqliteValue, ValueRef};
 use rusqlite::{Connection, OptionalExtension};
 use tenure_engine::{Limits, convert_result, convert_value, load_file_types};
-use tenure_sql::portable::{TypedColumn, TypedTable, convert_imported_value};
 use tenure_sql::{Type, Value};
+use tenure_sql_portable::{TypedColumn, TypedTable, convert_imported_value};
 
 use super::schema_edit::{SchemaObject, quote_name};
 

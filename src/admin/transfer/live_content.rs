@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::Context;
 use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
-use tenure_sql::portable::{find_module_name, plan_missing_value_update};
+use tenure_sql_portable::{find_module_name, plan_missing_value_update};
 
 use super::schema_edit::{
     SchemaObject, declare_unknown_names, list_objects, open_for_edits, quote_name,

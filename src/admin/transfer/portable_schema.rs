@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::ensure;
 use rusqlite::Connection;
-use tenure_sql::portable::{
+use tenure_sql_portable::{
     PortableSql, convert_to_portable_sql, convert_with_lenient_checks,
     convert_with_lenient_indexes, truncate_deep_expressions,
 };

@@ -8,7 +8,7 @@ use anyhow::Context;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 use rusqlite::functions::FunctionFlags;
-use tenure_sql::portable::{list_called_functions, list_collation_names};
+use tenure_sql_portable::{list_called_functions, list_collation_names};
 
 /// A row of `sqlite_schema` that has a definition.
 #[derive(Clone)]

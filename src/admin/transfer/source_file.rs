@@ -15,10 +15,10 @@ use rusqlite::{Connection, OpenFlags, ffi};
 use serde_json::json;
 use tenure_engine::{keeps_stored_forms, write_form_record};
 use tenure_protocol::page::PAGE_SIZE;
-use tenure_sql::portable::{
+use tenure_sql::schema::{FormRecord, STORED_FORMS_STAMP};
+use tenure_sql_portable::{
     CATALOG_VERSION_QUERY, TYPE_DEFINITION_QUERY, needs_version_5, needs_version_6,
 };
-use tenure_sql::schema::{FormRecord, STORED_FORMS_STAMP};
 
 use super::imported_indexes::list_routine_tables;
 use super::imported_schema::{Conversion, Scope};

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use tenure_plpgsql::{DividedQuery, RoutineCache, RunOptions, StatementResult};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Execution, Settings};
-use tenure_sql::procedural::{FetchedCalls, LoadedTrigger, MemoryMeter, RowSet};
+use tenure_sql::routines::{FetchedCalls, LoadedTrigger, MemoryMeter, RowSet};
 use tenure_sql::schema::{Namespace, Row, Schema};
 use tenure_sql::{BOUND_PATH_ENTRY, SearchPath, Translation, Value};
 use tenure_transaction::TreeId;

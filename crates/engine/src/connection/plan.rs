@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::memory::ProgramCharge;
-use tenure_sql::procedural::RowSet;
-use tenure_sql::procedural::Step;
+use tenure_sql::routines::RowSet;
+use tenure_sql::routines::Step;
 use tenure_sql::schema::{Namespace, Schema};
 use tenure_sql::sequence_calls::TARGET_LOOKUP;
 use tenure_sql::{

@@ -12,7 +12,7 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::coroutine::report_failure;
 use tenure_runtime::limits::create_limit_error;
 use tenure_runtime::memory::MIN_RESERVED_SIZE;
-use tenure_sql::procedural::RowSet;
+use tenure_sql::routines::RowSet;
 use tenure_sql::{
     CopyRow, Environment, Literals, ParameterSource, RowWriter, Value, decode_parameter, oid,
 };
@@ -268,8 +268,12 @@ impl RunningPlan {
                 let cause = with_current_task(|task| task.failure.take_error())
                     .flatten()
                     .unwrap_or(error);
-                let error =
-                    row.locate_error(cause, &self.plan.translation, format, &SystemEnvironment);
+                let error = self.plan.translation.locate_copy_error(
+                    cause,
+                    &row,
+                    format,
+                    &SystemEnvironment,
+                );
                 report_failure(error.clone());
                 error
             };

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use tenure_pages::Snapshot;
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Settings, Step};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
-use tenure_sql::procedural::{RowSet, create_unsupported_error};
+use tenure_sql::routines::{RowSet, create_unsupported_error};
 use tenure_transaction::ReadSet;
 
 use super::portal::{

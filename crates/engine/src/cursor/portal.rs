@@ -12,7 +12,7 @@ use tenure_runtime::limits::create_limit_error;
 use tenure_runtime::task::is_suspension_error;
 use tenure_sql::LockingClause;
 use tenure_sql::SearchPath;
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::routines::create_unsupported_error;
 use tenure_transaction::ReadSet;
 
 use super::pending_rows::read_declared_queries;

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use tenure_protocol::{IsolationLevel, Lsn, SqlError, SqlState};
 use tenure_sql::WaitPolicy;
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::routines::create_unsupported_error;
 use tenure_transaction::{LockRequest, TreeId};
 
 use super::temp_rows::has_later_temp_write;

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SqlError;
 use tenure_sql::Value;
-use tenure_sql::procedural::{TriggerCall, TriggerOperation};
+use tenure_sql::routines::{TriggerCall, TriggerOperation};
 use tenure_sql::schema::Row;
 
 use super::deferred::{DeferredChecks, KeyChanges, KeyDescription};

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::Value;
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::routines::create_unsupported_error;
 
 use crate::foreign_keys::MemoryCharge;
 

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::channel_calls::NOTIFY_FUNCTION;
-use tenure_sql::procedural::is_routine_function;
+use tenure_sql::routines::is_routine_function;
 use tenure_sql::sequence_calls::{
     CURRENT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION,
 };

@@ -20,7 +20,7 @@ use tenure_runtime::coroutine::{
 use tenure_runtime::limits::create_limit_error;
 use tenure_runtime::memory::{MIN_RESERVED_SIZE, Reservation};
 use tenure_runtime::task::create_stop_error;
-use tenure_sql::procedural::{MemoryReservation, RoutineRunner};
+use tenure_sql::routines::{MemoryReservation, RoutineRunner};
 use tenure_sql::schema::{Namespace, Row, SchemaSource, load_user_type};
 use tenure_sql::{
     Environment, LockStatus, NoEnvironment, SessionSignal, SystemCatalog, TimeZone, UserType,

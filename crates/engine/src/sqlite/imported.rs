@@ -7,8 +7,8 @@ use rusqlite::{Connection, ffi};
 use tenure_protocol::SqlError;
 use tenure_runtime::limits::Limits;
 use tenure_sql::Type;
-use tenure_sql::portable::{FileTypes, apply_call_limits, find_module_name, list_called_functions};
 use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
+use tenure_sql_portable::{FileTypes, apply_call_limits, find_module_name, list_called_functions};
 
 use super::authorizer::Authorizer;
 use super::handle::{MAX_FUNCTION_ARGUMENT_COUNT, convert_error};

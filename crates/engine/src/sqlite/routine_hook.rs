@@ -1,4 +1,4 @@
-//! Lets the SQL functions of `tenure_sql::procedural` reach a [`RoutineRunner`], and wraps `patches/nested_statements.c`.
+//! Lets the SQL functions of `tenure_sql::routines` reach a [`RoutineRunner`], and wraps `patches/nested_statements.c`.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -7,7 +7,7 @@ use std::ptr::NonNull;
 use rusqlite::ffi;
 use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::map_error;
-use tenure_sql::procedural::RoutineRunner;
+use tenure_sql::routines::RoutineRunner;
 use tenure_transaction::TreeId;
 
 use super::{Handle, PageLogPosition};

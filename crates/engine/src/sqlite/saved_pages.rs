@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_pages::File;
 use tenure_protocol::SqlError;
 use tenure_runtime::coroutine::record_uninterruptible_work;
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::routines::create_unsupported_error;
 use tenure_transaction::TreeId;
 
 use super::temp_file::TempFile;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Execution, Format};
 use tenure_sql::ParameterSource;
-use tenure_sql::procedural::{CallTiming, FetchedCalls};
+use tenure_sql::routines::{CallTiming, FetchedCalls};
 
 use super::nested::{NestedRunner, insert_copy_parts};
 use super::scope::RequestContext;

@@ -10,7 +10,7 @@ use tenure_runtime::cpu_share::CpuShare;
 use tenure_runtime::memory::{MemoryAccount, SqliteAccount};
 use tenure_runtime::spill_file::SpillSpace;
 use tenure_runtime::stall_budget::StallBudget;
-use tenure_sql::{OidFloor, TempOidCounter};
+use tenure_sql::{OidHighWaterMark, TempOidCounter};
 use tokio::sync::Semaphore;
 
 use crate::DatabaseConfig;
@@ -38,7 +38,7 @@ pub struct TaskContext {
     pub max_value_size_bytes: usize,
     pub database_name: RefCell<String>,
     pub max_size_bytes: Cell<Option<u64>>,
-    pub oid_floor: OidFloor,
+    pub oid_floor: OidHighWaterMark,
     pub temp_oid_counter: TempOidCounter,
 }
 
@@ -74,7 +74,7 @@ impl TaskContext {
             storage: None,
             database_name: RefCell::default(),
             max_size_bytes: Cell::new(None),
-            oid_floor: OidFloor::default(),
+            oid_floor: OidHighWaterMark::default(),
             temp_oid_counter: TempOidCounter::new(config.writer.0),
             locks: Locks::new(&memory_account),
             sequences: RefCell::default(),

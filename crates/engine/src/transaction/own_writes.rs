@@ -1,7 +1,7 @@
 //! Finds the rows that a transaction has written since one of its queries started.
 
 use tenure_protocol::SqlError;
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::routines::create_unsupported_error;
 use tenure_transaction::{Key, TreeId, WriteBuffer};
 
 use super::PageRowLog;

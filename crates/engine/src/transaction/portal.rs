@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tenure_pages::Snapshot;
 use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
-use tenure_sql::procedural::{InputPosition, RowSet};
+use tenure_sql::routines::{InputPosition, RowSet};
 use tenure_sql::{Translation, Type};
 use tenure_transaction::TreeId;
 

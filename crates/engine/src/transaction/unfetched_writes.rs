@@ -1,11 +1,11 @@
 //! Keeps the writes of a query's functions from committing if PostgreSQL would not have made them.
 //!
-//! A query that is not [divided](tenure_sql::procedural::FetchedCalls) runs to its end at once. Its cursor must then be
+//! A query that is not [divided](tenure_sql::routines::FetchedCalls) runs to its end at once. Its cursor must then be
 //! fetched as far as the last row for which it has written.
 
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::CursorId;
-use tenure_sql::procedural::{CallTiming, create_unsupported_error};
+use tenure_sql::routines::{CallTiming, create_unsupported_error};
 
 use crate::task::with_current_task;
 

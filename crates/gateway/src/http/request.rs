@@ -15,7 +15,7 @@ use postgres_protocol::message::frontend::{self, BindError};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{Statement, classify_statement, split_statements};
+use tenure_sql_core::{Statement, classify_statement, split_statements};
 use tokio::time::timeout;
 use url::Url;
 

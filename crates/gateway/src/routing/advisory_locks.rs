@@ -61,5 +61,5 @@ impl Router {
 pub(super) fn is_advisory_lock_step(step: &Step) -> bool {
     step.contains_sql("advisory_")
         && matches!(step, Step::Execute(execution)
-            if str::from_utf8(&execution.sql).is_ok_and(tenure_sql::has_session_lock_call))
+            if str::from_utf8(&execution.sql).is_ok_and(tenure_sql_core::has_session_lock_call))
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tenure_protocol::statement::{Output, PragmaSet, Step};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{
+use tenure_sql_core::{
     CommandTag, Statement, apply_pragma_statement, classify_statement, may_create_temp_object,
 };
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use smol_str::SmolStr;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Format, RowLimit, Step};
-use tenure_sql::{CommandTag, CopyEncoder};
+use tenure_sql_core::{CommandTag, CopyEncoder};
 
 use super::held_cursors::{HeldRows, LimitedFetch};
 use super::portals::Arguments;
@@ -55,7 +55,7 @@ pub(super) enum Response {
     /// Sends nothing, and follows the step that runs this portal. The portal has failed if that step has.
     /// If the step was skipped and was its first, the portal gets these arguments back.
     PortalAdvanced(SmolStr, Option<Box<Arguments>>),
-    /// The same for the step that opens this portal before a write. A failed wait in it counts as a skip.
+    /// A step opens this portal before a write. If it was skipped, or a wait in it failed, the portal gets these arguments back.
     PortalOpened(SmolStr, Box<Arguments>),
     /// Describes a statement's parameters and columns. An earlier step obtains the description.
     StatementDescription(Rc<Prepared>),
@@ -187,7 +187,7 @@ impl Batch {
 
     pub fn can_request_lock(&self) -> bool {
         self.steps.iter().any(|step| {
-            matches!(step, Step::Execute(it) if str::from_utf8(&it.sql).is_ok_and(tenure_sql::can_request_lock))
+            matches!(step, Step::Execute(it) if str::from_utf8(&it.sql).is_ok_and(tenure_sql_core::can_request_lock))
         })
     }
 

@@ -3,8 +3,8 @@
 
 use tenure_protocol::statement::{Format, Settings};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::settings::{TIME_ZONE, find_definition};
-use tenure_sql::{BOUND_PATH_ENTRY, CommandTag, SEARCH_PATH_PARAMETER, Type};
+use tenure_sql_core::settings::{TIME_ZONE, find_definition};
+use tenure_sql_core::{BOUND_PATH_ENTRY, CommandTag, SEARCH_PATH_PARAMETER, Type};
 
 use super::portals::Portal;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{Execution, Format, Step};
-use tenure_sql::{
+use tenure_sql_core::{
     CommandTag, CopyDecoder, CopyEncoder, CopyOptions, build_copy_column_query, pack_row,
 };
 use tokio::time::{Instant, Sleep, sleep};

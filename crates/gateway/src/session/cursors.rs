@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tenure_protocol::statement::{Format, Settings, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{CommandTag, EngineStatement, Fetch, OpenCursor, add_open_cursors};
+use tenure_sql_core::{CommandTag, EngineStatement, Fetch, OpenCursor, add_open_cursors};
 
 use super::Session;
 use super::batch::{Announcement, Response};

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tenure_protocol::statement::{Output, Request, SessionState};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::CommandTag;
+use tenure_sql_core::CommandTag;
 
 use super::Session;
 use super::batch::{Announcement, Response, StepOutput};

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use smol_str::SmolStr;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step, TypeOid};
-use tenure_sql::{
+use tenure_sql_core::{
     CommandTag, Statement, classify_statement, may_call_set_config, split_statements,
 };
 

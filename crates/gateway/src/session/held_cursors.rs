@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::{Buf, BytesMut};
 use tenure_protocol::statement::{Column, Execution, IntervalStyle, Step, TimeZoneId};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{CommandTag, Fetch, Type};
+use tenure_sql_core::{CommandTag, Fetch, Type};
 
 use super::Session;
 use super::batch::StepOutput;
@@ -192,7 +192,8 @@ impl Session {
             false,
         );
         // Its writes may commit only once all rows have fit.
-        match str::from_utf8(&portal.statement.sql).is_ok_and(tenure_sql::has_call_with_effect) {
+        match str::from_utf8(&portal.statement.sql).is_ok_and(tenure_sql_core::has_call_with_effect)
+        {
             true => self.wrap_lone_statement(),
             false => self.end_implicit_transaction(StepOutput::Discard),
         }

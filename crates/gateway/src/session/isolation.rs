@@ -4,7 +4,7 @@
 //! with another transaction. Only the writer knows the database's level.
 
 use tenure_protocol::{ClusterVersion, IsolationName, SessionIsolation, SqlState};
-use tenure_sql::TransactionOptions;
+use tenure_sql_core::TransactionOptions;
 
 use super::Session;
 use super::transaction::Transaction;

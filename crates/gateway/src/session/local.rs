@@ -7,8 +7,8 @@ use tenure_protocol::statement::{
     Column, Description, Execution, PragmaSet, SessionState, Step, TypeOid,
 };
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
-use tenure_sql::settings::find_definition;
-use tenure_sql::{
+use tenure_sql_core::settings::find_definition;
+use tenure_sql_core::{
     BOUND_PATH_ENTRY, CommandTag, SEARCH_PATH_PARAMETER, Statement, TransactionOptions,
     classify_statement, list_setting_calls, oid,
 };
@@ -167,7 +167,7 @@ impl Session {
 
     pub(super) async fn answer_needless_unlock(&mut self) -> Outcome<CommandTag> {
         self.run_batch().await?;
-        let column = Column::new("pg_advisory_unlock_all", tenure_sql::VOID);
+        let column = Column::new("pg_advisory_unlock_all", tenure_sql_core::VOID);
         backend::write_row_description(&mut self.client.output, &[column], &[]);
         backend::write_text_row(&mut self.client.output, &[""]);
         Ok(CommandTag("SELECT 1"))

@@ -99,7 +99,7 @@ pub(crate) struct Session {
     cursor_count: u32,
     /// Whether a portal has run with a row limit outside a block, since the last `ReadyForQuery`.
     has_implicit_cursor: bool,
-    /// The same for a request for a lock, in a batch that left its transaction open.
+    /// Whether a batch that left its transaction open has requested a lock outside a block, since the last `ReadyForQuery`.
     has_implicit_lock: bool,
     /// Since the session last waited for its turn.
     parsed_size: usize,

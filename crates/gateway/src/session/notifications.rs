@@ -3,7 +3,7 @@
 use tenure_protocol::notification::{NOTIFICATION_VERSION, NotificationRead};
 use tenure_protocol::statement::Step;
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{Statement, classify_statement};
+use tenure_sql_core::{Statement, classify_statement};
 
 use super::Session;
 use crate::wire::{Interrupt, Outcome, backend};

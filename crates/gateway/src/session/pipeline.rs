@@ -2,7 +2,7 @@
 
 use tenure_protocol::ClusterVersion;
 use tenure_protocol::statement::Step;
-use tenure_sql::{CommandTag, Statement, classify_statement};
+use tenure_sql_core::{CommandTag, Statement, classify_statement};
 
 use super::Session;
 use super::statements::decode_sql;

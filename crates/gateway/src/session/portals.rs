@@ -10,7 +10,7 @@ use tenure_protocol::statement::{
     CursorId, Execution, Format, IntervalStyle, RowLimit, Settings, Step, TimeZoneId,
 };
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
-use tenure_sql::CommandTag;
+use tenure_sql_core::CommandTag;
 
 use super::Session;
 use super::batch::{Response, StepOutput, measure_values};
@@ -30,7 +30,7 @@ pub(super) struct Portal {
     pub result_formats: Vec<Format>,
     pub arguments: Arguments,
     pub progress: Progress,
-    /// Those of a cursor `WITH HOLD`, or the rest of a `FETCH`.
+    /// The rows of a cursor `WITH HOLD`, or the rest of a `FETCH`.
     pub held_rows: Option<Rc<RefCell<HeldRows>>>,
     /// The settings with which it was started. The writer may have computed its rows in advance.
     pub time_settings: (TimeZoneId, IntervalStyle),
@@ -219,7 +219,7 @@ impl Session {
     pub(super) fn push_declaration(&mut self, portal: &mut Portal) {
         let statement = &portal.statement;
         if self.handle.get_cluster_version() < FETCHED_CALLS_VERSION
-            && str::from_utf8(&statement.sql).is_ok_and(tenure_sql::has_call_with_effect)
+            && str::from_utf8(&statement.sql).is_ok_and(tenure_sql_core::has_call_with_effect)
         {
             return self.push_empty_step();
         }
@@ -241,7 +241,7 @@ impl Session {
     /// Directly precedes a `Fetch` of `statement`, whose calls then get the current settings.
     pub(super) fn push_fetch_settings(&mut self, statement: &Prepared) {
         if self.handle.get_cluster_version() >= FETCHED_CALLS_VERSION
-            && str::from_utf8(&statement.sql).is_ok_and(tenure_sql::has_call_with_effect)
+            && str::from_utf8(&statement.sql).is_ok_and(tenure_sql_core::has_call_with_effect)
         {
             self.push_step(
                 Step::describe(Bytes::new(), Vec::new()),

@@ -13,7 +13,7 @@ use tenure_protocol::statement::{
     Column, Description, Execution, TimeZoneId, TypeOid, checksum_names,
 };
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{EngineStatement, Statement, checksum_modifiers, classify_statement};
+use tenure_sql_core::{EngineStatement, Statement, checksum_modifiers, classify_statement};
 
 use crate::limits::{DatabaseLimits, MemoryCharge};
 use crate::wire::{Interrupt, Outcome};
@@ -185,7 +185,7 @@ impl Prepared {
     /// Returns the types to tell the client, with `text` for a parameter that has none.
     pub fn get_parameter_types(&self) -> Vec<TypeOid> {
         let describe = |type_oid: &TypeOid| match *type_oid {
-            TypeOid::UNSPECIFIED => tenure_sql::oid::TEXT,
+            TypeOid::UNSPECIFIED => tenure_sql_core::oid::TEXT,
             known => known,
         };
         self.get_inferred_types().iter().map(describe).collect()

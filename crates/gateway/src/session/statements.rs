@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tenure_protocol::statement::{Execution, Format, RowLimit, Step, TypeOid};
 use tenure_protocol::{ClusterVersion, SqlState};
-use tenure_sql::{
+use tenure_sql_core::{
     CommandTag, EngineStatement, SYNTAX_CHECK_DIRECTIVE, Statement, bind_arguments,
     classify_statement, is_grammar_error, may_call_set_config, split_statements,
 };

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, TransactionMode};
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
-use tenure_sql::procedural::may_call_stored_routine;
-use tenure_sql::settings::TRANSACTION_AGE_ENTRY;
-use tenure_sql::{
+use tenure_sql_core::routines::may_call_stored_routine;
+use tenure_sql_core::settings::TRANSACTION_AGE_ENTRY;
+use tenure_sql_core::{
     BOUND_NAMES_DIRECTIVE, BOUND_PATH_ENTRY, CommandTag, Statement, TransactionOptions,
     embed_settings,
 };

@@ -9,7 +9,7 @@ use rustc_hash::FxBuildHasher;
 use tenure_protocol::messages::activity::StatementTotals;
 use tenure_protocol::statement::{Output, Request, Step};
 use tenure_protocol::{DatabaseId, SqlError};
-use tenure_sql::{CommandTag, CopyRow, redact_names, redact_statement};
+use tenure_sql_core::{CommandTag, CopyRow, redact_names, redact_statement};
 
 /// For one database. When it is reached, the half with the least total time is dropped.
 const MAX_STATEMENT_COUNT: usize = 256;

@@ -169,7 +169,7 @@ pub(crate) fn write_row_description(output: &mut Vec<u8>, columns: &[Column], fo
             body.put_u32(column.origin.table_oid);
             body.put_u16(column.origin.column_number);
             body.put_u32(column.type_oid.0);
-            body.put_i16(tenure_sql::get_type_size(column.type_oid));
+            body.put_i16(tenure_sql_core::get_type_size(column.type_oid));
             body.put_i32(column.type_modifier);
             body.put_u16(encode_format(Format::select(formats, index)).into());
         }

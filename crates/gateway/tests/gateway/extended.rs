@@ -1,7 +1,7 @@
 //! The extended query protocol, in the message sequences that stock drivers send.
 
 use tenure_protocol::statement::Step;
-use tenure_sql::oid;
+use tenure_sql_core::oid;
 
 use crate::cluster::{Cluster, wait_until};
 

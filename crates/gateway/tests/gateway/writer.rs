@@ -20,7 +20,7 @@ use tenure_protocol::statement::{
 };
 use tenure_protocol::{Peer, Route, SessionId, SqlError, SqlState, Term, WriterId, WriterLocation};
 use tenure_rpc::{Listener, Sender};
-use tenure_sql::oid;
+use tenure_sql_core::oid;
 use tokio::task::JoinSet;
 
 use crate::cluster::create_secret;

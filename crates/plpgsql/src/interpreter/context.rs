@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlError;
 use tenure_sql::Environment;
-use tenure_sql::procedural::{Language, StoredRoutine};
+use tenure_sql::routines::{Language, StoredRoutine};
 
 use super::{Frame, Result};
 use crate::Host;

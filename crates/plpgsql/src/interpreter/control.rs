@@ -1,7 +1,7 @@
 //! The dispatch on a statement's kind, and conditionals and loops.
 
 use tenure_protocol::SqlState;
-use tenure_sql::procedural::{Datum, create_unsupported_error};
+use tenure_sql::routines::{Datum, create_unsupported_error};
 use tenure_sql::{Type, Value};
 
 use super::variables::Slot;

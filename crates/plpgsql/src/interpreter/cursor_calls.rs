@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tenure_protocol::SqlState;
 use tenure_sql::Environment;
-use tenure_sql::procedural::{InputPosition, RowSet};
+use tenure_sql::routines::{InputPosition, RowSet};
 
 use super::queries::{RowDemand, run_plan};
 use super::{Frame, Result, fail};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tenure_protocol::statement::CursorId;
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::Value;
-use tenure_sql::procedural::{FetchedCalls, RowSet, RowShape};
+use tenure_sql::routines::{FetchedCalls, RowSet, RowShape};
 use tenure_sql::schema::Row;
 
 use super::cursor_calls::CursorCalls;
@@ -37,7 +37,7 @@ pub(super) struct CursorRows<H: Host> {
 struct LockProgress<H: Host> {
     locks: H::CursorLocks,
     checked_count: usize,
-    /// Those of the checked rows that the cursor does not omit.
+    /// The indexes of the checked rows that the cursor does not omit.
     locked_indexes: Vec<usize>,
 }
 

@@ -1,7 +1,7 @@
 //! Blocks and their handlers, `RAISE`, `ASSERT` and `GET DIAGNOSTICS`.
 
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
-use tenure_sql::procedural::{Datum, create_unsupported_error};
+use tenure_sql::routines::{Datum, create_unsupported_error};
 use tenure_sql::{Type, Value};
 
 use super::control::Flow;

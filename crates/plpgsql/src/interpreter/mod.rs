@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
-use tenure_sql::procedural::{
+use tenure_sql::routines::{
     Datum, Language, MemoryMeter, RoutineDefinition, RoutineResult, RowSet, StoredRoutine,
     measure_retained_size,
 };
@@ -40,7 +40,7 @@ struct Frame<'a, H: Host> {
     compiled: &'a CompiledProgram<H::Plan>,
     definition: &'a RoutineDefinition,
     slots: Vec<Slot>,
-    /// That of the host when the call began.
+    /// The host's schema version when the call began.
     initial_schema_version: u64,
     /// Counts the values of `slots`.
     memory: MemoryMeter,
@@ -49,7 +49,7 @@ struct Frame<'a, H: Host> {
     caught_errors: Vec<SqlError>,
     /// How many of its running blocks have handlers.
     subtransaction_depth: usize,
-    /// That of the last SQL statement.
+    /// The number of rows that the last SQL statement processed.
     row_count: u64,
     /// The line number and the name of the running statement.
     location: (usize, &'static str),

@@ -7,11 +7,11 @@ use smallvec::SmallVec;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::SearchPath;
-use tenure_sql::procedural::{
+use tenure_sql::builtins::Volatility;
+use tenure_sql::routines::{
     ConflictPolicy, Datum, MemoryMeter, NestedStatement, RowSet, RowShape, Variables,
     translate_nested,
 };
-use tenure_sql::routines::Volatility;
 use tenure_sql::{CommandTag, Type, Value};
 
 use super::variables::Slot;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
-use tenure_sql::procedural::{Datum, Language, RoutineResult, RowShape};
-use tenure_sql::routines::{CastContext, find_cast};
+use tenure_sql::builtins::{CastContext, find_cast};
+use tenure_sql::routines::{Datum, Language, RoutineResult, RowShape};
 use tenure_sql::schema::Row;
 use tenure_sql::{Type, Value};
 

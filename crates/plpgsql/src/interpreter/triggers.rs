@@ -1,9 +1,7 @@
 //! Calls a trigger's function.
 
 use tenure_protocol::SqlState;
-use tenure_sql::procedural::{
-    Datum, LoadedTrigger, RoutineResult, TriggerOperation, TriggerTiming,
-};
+use tenure_sql::routines::{Datum, LoadedTrigger, RoutineResult, TriggerOperation, TriggerTiming};
 use tenure_sql::schema::Row;
 use tenure_sql::{Type, Value};
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::TypeOid;
-use tenure_sql::procedural::{Datum, MemoryMeter, RowShape};
+use tenure_sql::routines::{Datum, MemoryMeter, RowShape};
 use tenure_sql::schema::Row;
 use tenure_sql::{Type, Value};
 

@@ -1,7 +1,7 @@
 //! Cursor declarations, `OPEN`, `FETCH` and `MOVE`.
 
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::routines::create_unsupported_error;
 
 use super::{Parser, Result, fail};
 use crate::program::{

@@ -2,7 +2,7 @@
 
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::NoticeLevel;
-use tenure_sql::procedural::TokenKind;
+use tenure_sql::routines::TokenKind;
 
 use super::{Parser, Result, fail};
 use crate::conditions::{list_states, parse_code};

@@ -1,6 +1,6 @@
 //! Loops, `EXIT` and `CONTINUE`.
 
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::routines::create_unsupported_error;
 
 use super::{Enclosure, Parser, Result, fail};
 use crate::program::{Loop, LoopKind, StatementKind, Target};

@@ -8,7 +8,7 @@ mod statements;
 mod tokens;
 
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::procedural::{
+use tenure_sql::routines::{
     BodyToken, ConflictPolicy, Language, RoutineDefinition, RoutineResult, TokenKind,
     check_nested_syntax, create_unsupported_error, tokenize_body,
 };

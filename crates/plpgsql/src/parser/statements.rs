@@ -1,7 +1,7 @@
 //! The dispatch on a statement's first word, and conditionals, `RETURN` and SQL statements.
 
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::procedural::RoutineResult;
+use tenure_sql::routines::RoutineResult;
 
 use super::{MAX_NESTING_DEPTH, Parser, Result, create_depth_error};
 use crate::program::{Branches, Query, Sql, Statement, StatementKind, Target};

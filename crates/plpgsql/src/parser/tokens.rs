@@ -1,7 +1,7 @@
 //! The parser's position in its tokens.
 
 use tenure_protocol::SqlError;
-use tenure_sql::procedural::{BodyToken, TokenKind, create_syntax_error};
+use tenure_sql::routines::{BodyToken, TokenKind, create_syntax_error};
 
 use super::{Parser, Result};
 

@@ -3,20 +3,20 @@
 use std::collections::BTreeMap;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::functions::WHOLE_ROW_FUNCTION;
+use tenure_sql_core::lexer::{Lexer, Token};
+use tenure_sql_core::quoting::{quote_name, unquote_text};
+use tenure_sql_core::routines::calls::iter_routine_ids;
+use tenure_sql_core::token_stream::TokenCursor;
 
 use super::edits::{Edit, SourceTokens, apply_edits};
 use super::{BindingFailure, BoundSource, Form, qualify_routine};
-use crate::cursor::Cursor;
-use crate::functions::WHOLE_ROW_FUNCTION;
-use crate::lexer::{Lexer, Token};
-use crate::procedural::calls::iter_routine_ids;
-use crate::procedural::trigger::TriggerStub;
-use crate::quoting::{quote_name, unquote_text};
+use crate::routines::trigger::TriggerStub;
 use crate::schema::{Relation, Schema, split_stored_name};
 
 /// A whole row gains and loses columns, which the original translation of a condition does not always follow.
 fn list_tokens_outside_rows(sql: &str) -> Option<Vec<Token<'_>>> {
-    let (mut cursor, mut tokens) = (Cursor::for_stored(sql), Vec::new());
+    let (mut cursor, mut tokens) = (TokenCursor::for_stored(sql), Vec::new());
     while let Some(token) = cursor.advance() {
         if token.text == WHOLE_ROW_FUNCTION && cursor.accept("(") {
             cursor.take_until(&[")"]).ok()?;

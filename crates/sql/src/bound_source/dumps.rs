@@ -174,7 +174,7 @@ fn wrap_operands(
 }
 
 /// Returns the index after the string or row operand at `start`, and before any alias without `AS`.
-pub(super) fn find_operand_end(source: &SourceTokens<'_>, start: usize) -> usize {
+pub(crate) fn find_operand_end(source: &SourceTokens<'_>, start: usize) -> usize {
     let end = source.find_end(start, &OPERAND_TERMINATORS);
     let has_alias = matches!(source.tokens.get(start..end), Some([.., previous, last])
         if last.is_name()

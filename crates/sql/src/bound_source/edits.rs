@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use crate::lexer::{Lexer, Token};
-use crate::quoting::{decode_string, format_name, quote_string};
+use tenure_sql_core::lexer::{Lexer, Token};
+use tenure_sql_core::quoting::{decode_string, format_name, quote_string};
+use tenure_sql_core::types::Type;
+
 use crate::resolve::{ColumnUse, NameUse};
 use crate::schema::definition::join_items;
-use crate::types::Type;
 
 /// Outside parentheses, each of these ends a select list or a `FROM` clause.
 #[rustfmt::skip]
@@ -19,7 +20,7 @@ const JOIN_KEYWORDS: [&str; 9] = ["JOIN", "NATURAL", "LEFT", "RIGHT", "FULL", "I
 
 /// Replacements that apply together.
 #[derive(Clone, PartialEq)]
-pub(super) struct Edit(pub Vec<(Range<usize>, String)>);
+pub(crate) struct Edit(pub Vec<(Range<usize>, String)>);
 
 impl Edit {
     pub fn replace_range(range: Range<usize>, text: String) -> Self {
@@ -32,7 +33,7 @@ impl Edit {
 }
 
 /// Of two replacements of the same text, the first one applies.
-pub(super) fn apply_edits(source: &str, edits: &[Edit]) -> String {
+pub(crate) fn apply_edits(source: &str, edits: &[Edit]) -> String {
     let mut replacements = Vec::from_iter(edits.iter().flat_map(|it| &it.0));
     replacements.sort_by_key(|(range, _)| (range.start, range.end));
     replacements.dedup();
@@ -65,7 +66,7 @@ pub(super) fn format_column(column: &ColumnUse, name: &str) -> String {
     }
 }
 
-pub(super) struct SourceTokens<'a> {
+pub(crate) struct SourceTokens<'a> {
     pub tokens: Vec<Token<'a>>,
 }
 
@@ -176,7 +177,7 @@ impl<'a> SourceTokens<'a> {
     }
 
     /// Returns the edit after which no other column can change the meaning of `name_use`.
-    pub fn spell_out_columns(&self, name_use: &NameUse) -> Option<Edit> {
+    pub fn expand_columns(&self, name_use: &NameUse) -> Option<Edit> {
         Some(match name_use {
             NameUse::Column {
                 range,
@@ -236,7 +237,7 @@ impl<'a> SourceTokens<'a> {
     }
 
     /// Returns the edit that replaces a `NATURAL` or a `USING` by `ON`.
-    pub fn spell_out_join(&self, name_use: &NameUse) -> Option<Edit> {
+    pub fn expand_join(&self, name_use: &NameUse) -> Option<Edit> {
         let NameUse::Join {
             right_offset,
             is_natural,

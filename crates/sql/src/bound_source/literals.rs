@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 
-use crate::lexer::{Kind, Lexer};
-use crate::quoting::unquote_text;
+use tenure_sql_core::lexer::{Kind, Lexer};
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::value::Value;
+
 use crate::resolve::{LiteralKey, format_placeholder};
-use crate::value::Value;
 
 pub(super) type ConstantFilter = fn(&Value<'_>) -> bool;
 

@@ -6,48 +6,46 @@
 //! without them. Both translations come from this build, so it does not matter which release stored the definition.
 
 mod conditions;
-mod dumps;
-mod edits;
-mod legacy_texts;
-mod legacy_times;
+pub(crate) mod dumps;
+pub(crate) mod edits;
 mod literals;
-mod namesakes;
 mod renames;
 mod routine_bodies;
+mod shadowed_names;
 mod stored_names;
 
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::builtins::has_function;
+use tenure_sql_core::codec::{format_text, format_value};
+use tenure_sql_core::datetime::mark_zone_calls;
+use tenure_sql_core::environment::NoEnvironment;
+use tenure_sql_core::errors::is_source_error;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{format_name, unquote_text};
+use tenure_sql_core::routines::calls::iter_routine_ids;
+use tenure_sql_core::search_path::{PUBLIC_SCHEMA, SearchPath};
+use tenure_sql_core::types::{FIRST_USER_OID, Type};
+use tenure_sql_core::value::Value;
 
 pub(crate) use self::conditions::find_current_condition;
 use self::edits::{Edit, SourceTokens, apply_edits};
-pub(crate) use self::legacy_texts::{adapt_legacy_text, fold_ambiguous_names};
 use self::literals::{ConstantFilter, has_time_pattern, list_constants, match_placeholders};
 pub(crate) use self::renames::RelationRename;
-pub(crate) use self::routine_bodies::spell_out_statement;
+pub(crate) use self::routine_bodies::qualify_statement;
 pub(crate) use self::stored_names::StoredNames;
 use self::stored_names::get_schema_name;
 use crate::bound_names::BOUND_NAME_PREFIX;
-use crate::codec::{format_text, format_value};
-use crate::datetime::mark_zone_calls;
-use crate::environment::NoEnvironment;
-use crate::errors::is_source_error;
 use crate::generate::Naming;
-use crate::lexer::Lexer;
+pub(crate) use crate::legacy::definition_text::{adapt_legacy_text, fold_ambiguous_names};
 use crate::parse::{parse_expression, parse_query};
-use crate::procedural::calls::iter_routine_ids;
-use crate::procedural::{StoredRoutine, Variables};
-use crate::quoting::{format_name, unquote_text};
 use crate::resolve::{LiteralKey, NameLog, NameUse, Placeholders, Resolver, RoutineScope};
-use crate::routines::has_function;
+use crate::routines::{StoredRoutine, Variables};
 use crate::schema::definition::ViewDefinition;
 use crate::schema::{Column, Namespace, Relation, Schema, StoredObject, split_stored_name};
-use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
 use crate::translate::translate_with_resolver;
-use crate::types::{FIRST_USER_OID, Type};
-use crate::value::Value;
 
 /// Each needs a translation, if they do not all keep the meaning.
 const MAX_PROBED_EDIT_COUNT: usize = 512;
@@ -83,10 +81,10 @@ enum Detail {
     Joins,
 }
 
-struct Resolution {
-    sql: String,
-    columns: Vec<Column>,
-    log: NameLog,
+pub(crate) struct Resolution {
+    pub(crate) sql: String,
+    pub(crate) columns: Vec<Column>,
+    pub(crate) log: NameLog,
 }
 
 impl Resolution {
@@ -154,7 +152,7 @@ fn get_routine_schema(routine: &StoredRoutine) -> &str {
 }
 
 /// The inner error is one of `text`, and the outer one a failure of the running statement.
-fn resolve_source(
+pub(crate) fn resolve_source(
     form: Form<'_>,
     text: &str,
     schema: Schema<'_>,
@@ -184,7 +182,7 @@ fn resolve_source(
 }
 
 /// Resolves `text` as a new definition in `schema`.
-fn resolve_plainly(
+pub(crate) fn resolve_plainly(
     form: Form<'_>,
     text: &str,
     schema: Schema<'_>,
@@ -288,7 +286,7 @@ impl<'a> BoundSource<'a> {
             Err(error) if is_source_error(&error) => source.to_owned(),
             result => result?,
         };
-        if !context.resolve_namesakes(form, &source, sql, creation_schema)? {
+        if !context.resolve_shadowed_names(form, &source, sql, creation_schema)? {
             return Ok(Err(BindingFailure::Outdated));
         }
         let resolve = |context: &StoredContext, placeholders| {
@@ -449,7 +447,7 @@ impl<'a> BoundSource<'a> {
             (self.resolution.log.uses.iter()).filter(|it| matches!(it, NameUse::RowFields { .. }));
         let source = apply_edits(
             &self.source,
-            &Vec::from_iter(rows.filter_map(|it| tokens.spell_out_columns(it))),
+            &Vec::from_iter(rows.filter_map(|it| tokens.expand_columns(it))),
         );
         if source == self.source {
             return Ok(None);
@@ -593,19 +591,19 @@ impl<'a> BoundSource<'a> {
                     }
                 }
                 NameUse::Join { .. } if detail == Detail::Joins => {}
-                _ if detail >= Detail::Columns => edits.extend(tokens.spell_out_columns(name_use)),
+                _ if detail >= Detail::Columns => edits.extend(tokens.expand_columns(name_use)),
                 _ => {}
             }
         }
         // A merged column needs its qualifier first.
         if detail == Detail::Joins {
-            edits.extend(log.uses.iter().filter_map(|it| tokens.spell_out_join(it)));
+            edits.extend(log.uses.iter().filter_map(|it| tokens.expand_join(it)));
         }
         Ok(edits)
     }
 }
 
-/// Returns those of `edits` after which `keeps_meaning` holds, in their order.
+/// Returns the subset of `edits` after which `keeps_meaning` holds, in their order.
 fn select_edits(
     edits: Vec<Edit>,
     keeps_meaning: impl Fn(&[Edit]) -> Result<bool, SqlError>,

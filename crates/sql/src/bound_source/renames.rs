@@ -1,14 +1,14 @@
 //! Applies a rename to the source of a definition.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::quoting::format_name;
+use tenure_sql_core::search_path::SearchPath;
 
 use super::edits::{Edit, SourceTokens, apply_edits, format_column};
 use super::stored_names::get_schema_name;
 use super::{BoundSource, Detail, resolve_plainly};
-use crate::quoting::format_name;
 use crate::resolve::{ColumnUse, NameUse};
 use crate::schema::{Relation, SchemaCache, split_stored_name};
-use crate::search_path::SearchPath;
 
 /// Gives `relation`, or else its column at `column_index`, the name `new_name`.
 pub(crate) struct RelationRename<'a> {

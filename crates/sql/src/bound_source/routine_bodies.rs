@@ -6,13 +6,13 @@ use tenure_protocol::SqlError;
 
 use super::edits::{Edit, SourceTokens, apply_edits};
 use super::{Form, resolve_plainly, select_edits};
-use crate::procedural::Variables;
 use crate::resolve::NameUse;
+use crate::routines::Variables;
 use crate::schema::Schema;
 
 /// Numbers the parameters in `text`, qualifies its columns and expands each `*`, wherever its translation stays the same.
 /// With `keeps_unread_stars`, a `*` stays if its columns matter only where a name reads them.
-pub(crate) fn spell_out_statement(
+pub(crate) fn qualify_statement(
     text: &str,
     parameters: &dyn Variables,
     keeps_unread_stars: bool,
@@ -50,7 +50,7 @@ pub(crate) fn spell_out_statement(
         NameUse::Star {
             is_unread: true, ..
         } if keeps_unread_stars && !expected.log.reads_positions => None,
-        _ => tokens.spell_out_columns(it),
+        _ => tokens.expand_columns(it),
     });
     let keeps_meaning = |edits: &[Edit]| {
         Ok(resolve_plainly(form, &apply_edits(text, edits), schema)?

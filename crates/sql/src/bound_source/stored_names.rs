@@ -4,19 +4,19 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::functions::WHOLE_ROW_FUNCTION;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{format_name, unquote_text};
+use tenure_sql_core::search_path::{PUBLIC_SCHEMA, SearchPath, parse_names};
+use tenure_sql_core::token_stream::TokenCursor;
 
 use crate::bound_names::iter_bound_names;
-use crate::cursor::Cursor;
 use crate::ddl::Outline;
-use crate::functions::WHOLE_ROW_FUNCTION;
-use crate::identifier::Identifier;
-use crate::lexer::Lexer;
-use crate::quoting::{format_name, unquote_text};
 use crate::schema::{
     Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject, matches_name,
     split_stored_name,
 };
-use crate::search_path::{PUBLIC_SCHEMA, SearchPath, parse_names};
 
 #[derive(Clone)]
 pub(crate) struct StoredNames {
@@ -50,7 +50,7 @@ fn has_own_name(relation: &Relation, name: &Identifier) -> bool {
 }
 
 fn count_read_fields(sql: &str) -> HashMap<String, usize> {
-    let (mut cursor, mut counts) = (Cursor::for_stored(sql), HashMap::<_, usize>::new());
+    let (mut cursor, mut counts) = (TokenCursor::for_stored(sql), HashMap::<_, usize>::new());
     while let Some(token) = cursor.advance() {
         if token.text == "pg_array_element"
             && let mut call = cursor.clone()
@@ -113,7 +113,7 @@ impl StoredNames {
                 );
             }
         }
-        let mut cursor = Cursor::for_stored(sql);
+        let mut cursor = TokenCursor::for_stored(sql);
         while let Some(token) = cursor.advance() {
             // A whole row gains the columns of its relation.
             if token.text == WHOLE_ROW_FUNCTION && cursor.accept("(") {
@@ -159,8 +159,8 @@ impl StoredNames {
                 && !tokens
                     .get(index + 3)
                     .is_some_and(|it| it.is_any(&[".", "("]))
-                && let Ok(schema) = Cursor::new(schema.text).take_identifier()
-                && let Ok(name) = Cursor::new(name.text).take_identifier()
+                && let Ok(schema) = TokenCursor::new(schema.text).take_identifier()
+                && let Ok(name) = TokenCursor::new(name.text).take_identifier()
             {
                 for used in &mut self.relations {
                     used.precedence -= isize::from(

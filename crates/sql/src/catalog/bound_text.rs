@@ -3,6 +3,10 @@
 use std::sync::{Mutex, PoisonError};
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::environment::Environment;
+use tenure_sql_core::quoting::format_name;
+use tenure_sql_core::search_path::{PUBLIC_SCHEMA, SearchPath};
+use tenure_sql_core::types::Type;
 
 use super::builtins::TEMP_SCHEMA_OID;
 use super::names::Names;
@@ -13,16 +17,12 @@ use crate::bound_source::{
     fold_ambiguous_names, may_depend_on_session,
 };
 use crate::ddl::create_value_relation;
-use crate::environment::Environment;
-use crate::procedural::trigger::TriggerStub;
-use crate::quoting::format_name;
+use crate::routines::trigger::TriggerStub;
 use crate::schema::definition::{Expression, ViewDefinition, join_items};
 use crate::schema::{
     FormRecord, Namespace, Row, STORED_FORMS_STAMP, Schema, SchemaCache, SchemaSource,
     split_stored_name,
 };
-use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
-use crate::types::Type;
 
 /// Makes a text a syntax error, so that a restore fails instead of creating another object.
 const UNRESTORABLE_PREFIX: &str = "NOT RESTORABLE AS SHOWN: ";
@@ -215,7 +215,7 @@ impl Names<'_> {
     pub fn bind_routine(&self, entry: &RoutineEntry) -> Result<(), SqlError> {
         if entry.routine.definition.has_bound_text() && entry.bound_definition.get().is_none() {
             let mut definition = entry.routine.definition.clone();
-            self.run_with_schema(|schema| definition.spell_out_names(false, schema))?;
+            self.run_with_schema(|schema| definition.expand_names(false, schema))?;
             entry.bound_definition.get_or_init(|| definition.into());
         }
         Ok(())

@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
-use crate::tsv::parse_rows;
-use crate::types::{Type, oid};
+use tenure_sql_core::tsv::parse_rows;
+use tenure_sql_core::types::{Type, oid};
 
 /// The one role, which owns every object.
 pub(super) const OWNER_OID: u32 = 10;

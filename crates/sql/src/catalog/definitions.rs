@@ -1,23 +1,23 @@
 //! The text that `pg_get_indexdef`, `pg_get_constraintdef` and `pg_get_expr` return.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::environment::Environment;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{format_name, quote_name};
+use tenure_sql_core::types::{DOMAIN_VALUE_NAME, Type};
+use tenure_sql_core::value::Value;
 
 use super::bound_text::ExpressionScope;
 use super::builtins::find_operator_class;
 use super::deparse::{deparse_expression, describe_index_column};
 use super::names::Names;
-use super::objects::FIRST_TYPE_MEMBER_OID;
-use super::objects::{ColumnEntry, ConstraintBody, ConstraintEntry, IndexEntry, RelationEntry};
-use crate::environment::Environment;
-use crate::lexer::Lexer;
-use crate::quoting::{format_name, quote_name};
+use super::objects::{
+    ColumnEntry, ConstraintBody, ConstraintEntry, FIRST_TYPE_MEMBER_OID, IndexEntry, RelationEntry,
+};
 use crate::schema::definition::{
     Expression, IndexDefinition, KeyOperand, TableDefinition, join_items,
 };
 use crate::schema::format_stored_name;
-use crate::types::DOMAIN_VALUE_NAME;
-use crate::types::Type;
-use crate::value::Value;
 
 /// A `pg_node_tree` is the JSON of this: each expression's generated text and source, the type that they are assigned
 /// to, and whether they can read columns.

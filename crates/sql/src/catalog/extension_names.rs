@@ -1,8 +1,9 @@
 //! PostgreSQL has the objects of an extension in `public`, which a dump's `search_path` lacks.
 
+use tenure_sql_core::lexer::Lexer;
+
 use super::builtins::OPERATOR_CLASSES;
 use super::names::Names;
-use crate::lexer::Lexer;
 use crate::parse::parse_query;
 
 /// Each with its extension.

@@ -7,6 +7,10 @@ mod user_types;
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::quoting::quote_string;
+use tenure_sql_core::search_path::PUBLIC_SCHEMA;
+use tenure_sql_core::sequence_calls::COUNTER_NAME_PREFIX;
+use tenure_sql_core::types::{BUILTIN_TYPES, FIRST_USER_OID, Type, get_array_domain};
 
 use super::builtins::{
     CATALOG_SCHEMA_OID, DATABASE_OID, INFORMATION_SCHEMA_OID, PUBLIC_SCHEMA_OID, TEMP_SCHEMA_NAME,
@@ -17,8 +21,7 @@ use super::objects::*;
 use super::tables::{SYSTEM_TABLES, get_class_oid};
 use super::views::SYSTEM_VIEWS;
 use crate::ddl::Outline;
-use crate::procedural::trigger::{TriggerStub, get_trigger_name};
-use crate::quoting::quote_string;
+use crate::routines::trigger::{TriggerStub, get_trigger_name};
 use crate::schema::definition::{
     ColumnDefinition, ConstraintKind, Expression, Identity, IndexDefinition, KeyKind, KeyOperand,
     PROVISIONAL_KEY_NAME, Sequence, TableDefinition,
@@ -31,9 +34,6 @@ use crate::schema::{
     Namespace, ObjectKind, Schema, StoredObject, find_sequence_target, list_implicit_sequences,
     split_stored_name,
 };
-use crate::search_path::PUBLIC_SCHEMA;
-use crate::sequence_calls::COUNTER_NAME_PREFIX;
-use crate::types::{BUILTIN_TYPES, FIRST_USER_OID, Type, get_array_domain};
 
 /// Parsing a byte costs about as much as scanning this many.
 const PARSING_COST: usize = 16;
@@ -454,7 +454,7 @@ impl Loader<'_> {
             .schema
             .find_relation(Some(object.namespace), &object.name)
         {
-            Err(error) if !crate::errors::is_transient(&error) => None,
+            Err(error) if !tenure_sql_core::errors::is_transient(&error) => None,
             result => result?,
         };
         let columns = relation

@@ -1,12 +1,12 @@
 //! Adds the stored routines to a [`Catalog`] that has its relations and types, with their dependencies.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::routines::calls::iter_routine_ids;
 
 use super::builtins::{PUBLIC_SCHEMA_OID, TEMP_SCHEMA_OID};
 use super::objects::{Catalog, Dependency, RoutineEntry, TypeKind};
 use super::tables::get_class_oid;
-use crate::procedural::StoredRoutine;
-use crate::procedural::calls::iter_routine_ids;
+use crate::routines::StoredRoutine;
 use crate::schema::stored_catalog::FIRST_USER_OID;
 use crate::schema::{Namespace, Schema};
 

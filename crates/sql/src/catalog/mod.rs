@@ -24,6 +24,9 @@ mod views;
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::environment::{Environment, SystemCatalog};
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 pub(crate) use self::builtins::find_operator_class;
 pub(crate) use self::definitions::format_index_keys;
@@ -31,11 +34,8 @@ use self::objects::Catalog;
 use self::scan::TableCache;
 pub(crate) use self::tables::find_system_table;
 pub(crate) use self::views::find_system_view;
-use crate::environment::{Environment, SystemCatalog};
-use crate::procedural::{MemoryReservation, measure_retained_size};
+use crate::routines::{MemoryReservation, measure_retained_size};
 use crate::schema::{Schema, SchemaCache, SchemaSource};
-use crate::types::Type;
-use crate::value::Value;
 
 struct LoadedCatalog {
     catalog: Catalog,

@@ -2,21 +2,21 @@
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::environment::Environment;
+use tenure_sql_core::errors::{abbreviate_text, create_unsupported_error};
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{format_name, quote_string, unquote_text};
+use tenure_sql_core::search_path::{SearchPath, parse_names};
+use tenure_sql_core::sequence_calls::COUNTER_NAME_PREFIX;
+use tenure_sql_core::token_stream::TokenCursor;
+use tenure_sql_core::type_syntax::TypeSyntax;
+use tenure_sql_core::types::{BUILTIN_TYPES, Type, oid, parse_bound_qualifier};
 
 use super::builtins::{
     CATALOG_SCHEMA_OID, COLLATIONS, DATABASE_OID, OWNER_OID, TEMP_SCHEMA_NAME, TEMP_SCHEMA_OID,
 };
 use super::objects::{Catalog, RelationEntry, TypeKind};
-use crate::cursor::Cursor;
-use crate::environment::Environment;
-use crate::errors::{abbreviate_text, create_unsupported_error};
-use crate::lexer::Lexer;
-use crate::quoting::{format_name, quote_string, unquote_text};
 use crate::schema::stored_catalog::{ARRAY_TYPE_OFFSET, FIRST_USER_OID, ROW_TYPE_OFFSET};
-use crate::search_path::{SearchPath, parse_names};
-use crate::sequence_calls::COUNTER_NAME_PREFIX;
-use crate::type_syntax::TypeSyntax;
-use crate::types::{BUILTIN_TYPES, Type, oid, parse_bound_qualifier};
 
 pub(super) struct Names<'a> {
     pub catalog: &'a Catalog,
@@ -126,7 +126,7 @@ impl<'a> Names<'a> {
                 })
             }
             "regtype" => {
-                let mut cursor = Cursor::new(text);
+                let mut cursor = TokenCursor::new(text);
                 let syntax = cursor.take_type_syntax()?;
                 cursor
                     .expect_end()
@@ -154,7 +154,7 @@ impl<'a> Names<'a> {
                     )
                 };
                 let (name, arguments) = text.split_at(text.find('(').ok_or_else(create_error)?);
-                let mut cursor = Cursor::new(arguments);
+                let mut cursor = TokenCursor::new(arguments);
                 let types = match cursor.accept("( )") {
                     true => Vec::new(),
                     false => cursor.take_optional_list(|cursor| {

@@ -3,15 +3,16 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
+use tenure_sql_core::sequence_calls::SequenceTarget;
+use tenure_sql_core::types::{Type, TypeDefinition, UserType};
+
 use super::bound_text::SharedSchemaCache;
-use crate::procedural::trigger::TriggerStub;
-use crate::procedural::{RoutineDefinition, StoredRoutine};
+use crate::routines::trigger::TriggerStub;
+use crate::routines::{RoutineDefinition, StoredRoutine};
 use crate::schema::Namespace;
 use crate::schema::definition::{
     Expression, ForeignKey, Identity, IndexDefinition, ViewDefinition,
 };
-use crate::sequence_calls::SequenceTarget;
-use crate::types::{Type, TypeDefinition, UserType};
 
 /// The OID of the first of [`Catalog::type_members`], which is above every stored one.
 pub(super) const FIRST_TYPE_MEMBER_OID: u32 = 1_950_000_000;

@@ -1,18 +1,18 @@
 //! The names and the definitions of stored routines, and of the triggers that execute them.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::builtins::Volatility;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{format_name, quote_string, unquote_text};
 
 use super::builtins::{CATALOG_SCHEMA_OID, FUNCTIONS, find_function};
 use super::deparse::deparse_expression;
 use super::names::Names;
 use super::objects::{RoutineEntry, TriggerEntry};
-use crate::lexer::Lexer;
-use crate::procedural::trigger::TriggerStub;
-use crate::procedural::{
+use crate::routines::trigger::TriggerStub;
+use crate::routines::{
     Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, TriggerOperation,
 };
-use crate::quoting::{format_name, quote_string, unquote_text};
-use crate::routines::Volatility;
 use crate::schema::definition::{Expression, join_items};
 
 const TRIGGER_TYPE_OID: u32 = 2279;

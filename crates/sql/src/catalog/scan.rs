@@ -4,13 +4,13 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::OnceLock;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::environment::Environment;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::objects::Catalog;
 use super::rows::{RowKey, TableReader, find_reader};
 use super::tables::SYSTEM_TABLES;
-use crate::environment::Environment;
-use crate::types::Type;
-use crate::value::Value;
 
 /// In the units of [`Environment::record_work`].
 const INDEXING_COST_PER_ROW: usize = 64;

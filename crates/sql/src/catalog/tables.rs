@@ -3,10 +3,10 @@
 use std::sync::LazyLock;
 
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::tsv::parse_rows;
+use tenure_sql_core::types::Type;
 
 use crate::schema::Column;
-use crate::tsv::parse_rows;
-use crate::types::Type;
 
 pub(crate) struct SystemTable {
     /// In [`SYSTEM_TABLES`].

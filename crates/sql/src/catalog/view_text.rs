@@ -2,13 +2,14 @@
 
 use std::collections::{HashMap, HashSet};
 
+use tenure_sql_core::lexer::{Lexer, Token};
+use tenure_sql_core::quoting::{format_name, unquote_text};
+use tenure_sql_core::token_stream::TokenCursor;
+
 use super::bound_text::rename_result_columns;
 use super::builtins::{PUBLIC_SCHEMA_OID, TEMP_SCHEMA_OID};
 use super::names::Names;
 use super::objects::RelationEntry;
-use crate::cursor::Cursor;
-use crate::lexer::{Lexer, Token};
-use crate::quoting::{format_name, unquote_text};
 use crate::schema::definition::ViewDefinition;
 use crate::schema::{Namespace, split_stored_name};
 
@@ -49,7 +50,7 @@ impl ViewText {
         if !view.column_names.is_empty()
             || !(names.clone()).all(|name| {
                 tokens.any(|token| {
-                    Cursor::new(token.text)
+                    TokenCursor::new(token.text)
                         .take_identifier()
                         .is_ok_and(|it| it.text == name)
                 })

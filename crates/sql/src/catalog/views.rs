@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
-use crate::cursor::Cursor;
-use crate::split::split_statements;
+use tenure_sql_core::split::split_statements;
+use tenure_sql_core::token_stream::TokenCursor;
 
 /// PostgreSQL's views get their OIDs in this range when a cluster is created.
 const FIRST_VIEW_OID: u32 = 12_000;
@@ -26,7 +26,7 @@ pub(super) static SYSTEM_VIEWS: LazyLock<Vec<SystemView>> = LazyLock::new(|| {
     let views = definitions
         .zip(FIRST_VIEW_OID..)
         .map(|((schema, sql), oid)| {
-            let mut cursor = Cursor::new(sql);
+            let mut cursor = TokenCursor::new(sql);
             let name = cursor
                 .accept("CREATE VIEW")
                 .then(|| cursor.advance())

@@ -1,19 +1,19 @@
 //! `COMMENT ON`.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::quoting::decode_string;
+use tenure_sql_core::search_path::PUBLIC_SCHEMA;
+use tenure_sql_core::value::Value;
 
 use super::extension::get_extension_key;
 use super::names::{create_missing_error, find_key_table, find_object, get_relation};
 use super::script::Script;
 use super::types::get_type;
-use crate::errors::create_unsupported_error;
-use crate::identifier::Identifier;
-use crate::quoting::decode_string;
 use crate::schema::definition::{Parser, QualifiedName};
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Schema, join_stored_name, split_stored_name};
-use crate::search_path::PUBLIC_SCHEMA;
-use crate::value::Value;
 
 const OBJECT_KINDS: [&str; 12] = [
     "TYPE",
@@ -70,12 +70,11 @@ pub(super) fn set_comment(
         }
     };
     let key = match kind {
-        "TYPE" | "DOMAIN" => get_type(
+        "TYPE" | "DOMAIN" => EntryKey::for_type(&*get_type(
             script.session_schema,
             &Vec::from_iter(path.into_iter().map(|it| it.text)),
             kind == "DOMAIN",
-        )?
-        .get_entry_key(),
+        )?),
         "SCHEMA" | "DATABASE" | "EXTENSION" => get_unqualified_key(script.schema, kind, &path[0])?,
         _ => match get_key(script.schema, kind, &name, &member)? {
             (Namespace::Main, key) => key,

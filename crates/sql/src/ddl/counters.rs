@@ -4,19 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
-
-use super::names::qualify_name;
-use super::script::{SCHEMA_EDIT_PREFIX, Script};
-use crate::errors::render_error;
-use crate::lexer::{Lexer, Token};
-use crate::quoting::{quote_string, unquote_text};
-use crate::schema::definition::{Counter, Sequence, TableDefinition};
-use crate::schema::{Namespace, StoredObject};
-use crate::sequence_calls::{
+use tenure_sql_core::errors::render_error;
+use tenure_sql_core::lexer::{Lexer, Token};
+use tenure_sql_core::quoting::{quote_string, unquote_text};
+use tenure_sql_core::sequence_calls::{
     COUNTER_CONVERSION_PREFIX, COUNTER_DEFINITION_PREFIX, COUNTER_NAME_PREFIX, SequenceTarget,
     iter_counter_names, render_uncalled_count,
 };
-use crate::types::{Type, UserType};
+use tenure_sql_core::types::{Type, UserType};
+
+use super::names::qualify_name;
+use super::script::{SCHEMA_EDIT_PREFIX, Script};
+use crate::schema::definition::{Counter, Sequence, TableDefinition};
+use crate::schema::{Namespace, StoredObject};
 
 /// SQLite creates `sqlite_sequence`, and `VACUUM` keeps it, only for a table with `AUTOINCREMENT`.
 const ANCHOR_TABLE_NAME: &str = "sqlite_tenure_counters";

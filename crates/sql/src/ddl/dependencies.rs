@@ -5,7 +5,6 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::outline::{ColumnUse, Outline};
-
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject, split_stored_name};
 
 /// Returns the objects of `kind` whose text may contain `name`.

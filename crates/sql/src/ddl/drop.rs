@@ -8,6 +8,9 @@ use std::borrow::Cow;
 use std::collections::HashSet;
 
 use tenure_protocol::{ErrorOrigin, SqlError};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::quoting::{quote_name, unquote_text};
+use tenure_sql_core::sequence_calls::iter_counter_names;
 
 use super::dependencies::{
     create_dependency_error, describe_constraint, list_dependents, list_own_triggers,
@@ -19,12 +22,9 @@ use super::reference_graph::ReferenceGraph;
 use super::routine::drop_routines_of_relations;
 use super::script::Script;
 use crate::Translation;
-use crate::errors::create_unsupported_error;
-use crate::procedural::TriggerTiming;
-use crate::quoting::{quote_name, unquote_text};
+use crate::routines::TriggerTiming;
 use crate::schema::definition::{Constraint, Parser, QualifiedName, TableDefinition};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
-use crate::sequence_calls::iter_counter_names;
 
 pub(super) fn drop_objects(
     parser: &mut Parser<'_>,

@@ -3,20 +3,20 @@
 use std::collections::BTreeSet;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::builtins::Volatility;
+use tenure_sql_core::datetime::mark_zone_calls;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::search_path::SearchPath;
+use tenure_sql_core::types::Type;
 
 use super::names::check_column_name;
 use crate::bound_names::iter_bound_names;
 use crate::bound_source::{BoundSource, Form};
 use crate::compile::{CompiledExpression, CompiledQuery, compile_in_scope, compile_stored_query};
-use crate::datetime::mark_zone_calls;
-use crate::errors::create_unsupported_error;
-use crate::identifier::Identifier;
 use crate::resolve::{RoutineScope, list_routine_oids};
-use crate::routines::Volatility;
 use crate::schema::definition::Expression;
 use crate::schema::{Namespace, Relation, Schema};
-use crate::search_path::SearchPath;
-use crate::types::Type;
 
 /// Decides what the names in the source of an expression denote.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,17 +1,17 @@
 //! `CREATE EXTENSION` and `DROP EXTENSION`. They only record the extension, whose functions are built in.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::{abbreviate_text, create_type_error, create_unsupported_error};
+use tenure_sql_core::functions::EXTENSIONS;
+use tenure_sql_core::types::{Type, is_extension_type};
 
 use super::dependencies::create_dependency_error;
 use super::drop::accept_cascade;
 use super::names::create_missing_error;
 use super::script::Script;
-use crate::errors::{abbreviate_text, create_type_error, create_unsupported_error};
-use crate::functions::EXTENSIONS;
 use crate::schema::definition::{Parser, join_items};
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, Schema};
-use crate::types::{Type, is_extension_type};
 
 pub(super) fn create_extension(
     parser: &mut Parser<'_>,

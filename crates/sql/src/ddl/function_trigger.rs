@@ -1,8 +1,12 @@
-//! The statements on PostgreSQL's triggers. [`crate::procedural::trigger`] describes how they are stored.
+//! The statements on PostgreSQL's triggers. [`crate::routines::trigger`] describes how they are stored.
 
 use std::sync::Arc;
 
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::quote_name;
 
 use super::dependencies::list_own_triggers;
 use super::drop::{accept_cascade, drop_object};
@@ -10,12 +14,8 @@ use super::names::{create_missing_error, get_relation};
 use super::routine::RoutineName;
 use super::script::Script;
 use crate::compile::compile_trigger_condition;
-use crate::errors::create_unsupported_error;
-use crate::identifier::Identifier;
-use crate::lexer::Lexer;
-use crate::procedural::trigger::{STUB_PREFIX, TriggerStub, get_trigger_name};
-use crate::procedural::{FunctionTrigger, RoutineResult, TriggerOperation, TriggerTiming};
-use crate::quoting::quote_name;
+use crate::routines::trigger::{STUB_PREFIX, TriggerStub, get_trigger_name};
+use crate::routines::{FunctionTrigger, RoutineResult, TriggerOperation, TriggerTiming};
 use crate::schema::definition::{Parser, QualifiedName};
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{

@@ -1,13 +1,13 @@
 //! `CREATE INDEX`, `ALTER INDEX` and `DROP INDEX`.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::identifier::Identifier;
 
 use super::dependencies::{create_dependency_error, describe_constraint};
 use super::drop::find_objects;
 use super::names::{NewName, find_key_table, find_object};
 use super::script::Script;
 use super::table::TableEditor;
-use crate::identifier::Identifier;
 use crate::schema::definition::{IndexDefinition, Parser, QualifiedName};
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{ObjectKind, StoredObject, join_table_schema, split_stored_name};

@@ -1,8 +1,9 @@
 //! Finds the statements whose work the engine can do beside other commits.
 
+use tenure_sql_core::routines::calls::iter_routine_ids;
+use tenure_sql_core::token_stream::TokenCursor;
+
 use super::script::is_catalog_update;
-use crate::cursor::Cursor;
-use crate::procedural::calls::iter_routine_ids;
 use crate::schema::definition::TableDefinition;
 use crate::translate::Translation;
 
@@ -29,7 +30,7 @@ pub enum IndexAction {
 
 /// `translation` is that of the client's statement `sql`.
 pub fn find_index_change(sql: &str, translation: &Translation) -> Option<IndexChange> {
-    let mut cursor = Cursor::new(sql);
+    let mut cursor = TokenCursor::new(sql);
     let mut statements = (translation.statements.iter()).filter(|it| !is_catalog_update(it));
     let action = if cursor.accept_any(CREATE_PHRASES) {
         // Any earlier statement could change the table.
@@ -69,8 +70,8 @@ pub fn has_generated_call(table_sql: &str) -> bool {
 
 const CREATE_PHRASES: &[&str] = &["CREATE INDEX", "CREATE UNIQUE INDEX"];
 
-fn take_index_name<'a>(statement: &'a str, phrases: &[&str]) -> Option<(String, Cursor<'a>)> {
-    let mut cursor = Cursor::for_stored(statement);
+fn take_index_name<'a>(statement: &'a str, phrases: &[&str]) -> Option<(String, TokenCursor<'a>)> {
+    let mut cursor = TokenCursor::for_stored(statement);
     (cursor.accept_any(phrases) && cursor.accept("main .")).then_some(())?;
     Some((cursor.take_name().ok()?, cursor))
 }

@@ -1,11 +1,11 @@
 //! `VACUUM`, `ANALYZE` and `REINDEX`.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::quoting::quote_name;
 
 use super::names::{find_key_table, get_relation, qualify_name};
 use super::script::Script;
-use crate::errors::create_unsupported_error;
-use crate::quoting::quote_name;
 use crate::schema::definition::Parser;
 
 /// SQLite leaves no dead rows, so only a `VACUUM` of the whole database has anything to do.

@@ -5,16 +5,16 @@
 use std::collections::HashSet;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::is_source_error;
+use tenure_sql_core::functions::{ASCII_PATTERN_PREFIX, WHOLE_ROW_FUNCTION};
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{quote_name, unquote_text};
 
 use super::trigger::translate_stored_source;
 use super::whole_rows::parse_field_names;
 use crate::compile::{compile_stored_query, compile_trigger_condition};
-use crate::errors::is_source_error;
-use crate::functions::{ASCII_PATTERN_PREFIX, WHOLE_ROW_FUNCTION};
-use crate::lexer::Lexer;
-use crate::procedural::trigger::TriggerStub;
-use crate::quoting::{quote_name, unquote_text};
 use crate::resolve::{RoutineScope, list_routine_oids};
+use crate::routines::trigger::TriggerStub;
 use crate::schema::definition::{TriggerDefinition, ViewDefinition};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 

@@ -27,7 +27,7 @@ mod routine;
 mod schemas;
 mod script;
 mod sequence;
-mod table;
+pub(crate) mod table;
 mod trigger;
 mod types;
 mod verification;
@@ -35,6 +35,7 @@ mod view;
 mod whole_rows;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::directives::check_grammar;
 
 pub(crate) use self::dependencies::list_view_sources;
 pub use self::index_change::{IndexAction, IndexChange, find_index_change, has_generated_call};
@@ -46,14 +47,13 @@ pub(crate) use self::mistranslations::{is_mistranslated, lacks_ascii_rules};
 pub(crate) use self::names::get_relation;
 pub(crate) use self::outline::Outline;
 use self::script::Script;
+pub(crate) use self::script::render_catalog_update;
 pub use self::script::{
-    CATALOG_VERSION, assigns_oids, changes_table, is_catalog_update, is_schema_edit,
-    render_schema_version_change,
+    CATALOG_VERSION, assigns_oids, changes_table, find_version_6_feature, is_catalog_update,
+    is_schema_edit, is_version_5_name, render_schema_version_change,
 };
-pub(crate) use self::script::{find_version_6_feature, is_version_5_name, render_catalog_update};
 pub(crate) use self::trigger::check_temp_triggers;
 pub(crate) use self::types::{create_value_relation, translate_domain_default};
-use crate::directives::check_grammar;
 use crate::schema::Schema;
 use crate::schema::definition::Parser;
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::{abbreviate_text, create_unsupported_error};
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::quoting::quote_name;
 
 use crate::catalog::{find_system_table, find_system_view};
-use crate::errors::{abbreviate_text, create_unsupported_error};
-use crate::identifier::Identifier;
-use crate::quoting::quote_name;
 use crate::schema::definition::{Parser, QualifiedName, TableDefinition};
 use crate::schema::{
     Namespace, ObjectKind, Relation, Schema, StoredObject, matches_name, split_stored_name,

@@ -3,8 +3,9 @@
 use std::collections::{HashMap, HashSet};
 use std::iter::successors;
 
-use crate::lexer::{Kind, Lexer, Token};
-use crate::quoting::unquote_text;
+use tenure_sql_core::lexer::{Kind, Lexer, Token};
+use tenure_sql_core::quoting::unquote_text;
+
 use crate::schema::definition::list_operand_indexes;
 use crate::schema::{Namespace, ObjectKind, StoredObject};
 

@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tenure_protocol::SqlError;
 
-use crate::procedural::trigger::is_before_insert_stub;
+use crate::routines::trigger::is_before_insert_stub;
 use crate::schema::definition::{IndexDefinition, TableDefinition};
 use crate::schema::{Namespace, ObjectKind, Relation, Schema, StoredObject};
 
 /// Whether it is a temp table, and its lowercase name.
 type TableKey = (bool, String);
 
-pub(super) struct PendingSchema<'a> {
+pub(crate) struct PendingSchema<'a> {
     stored: Schema<'a>,
     tables: BTreeMap<TableKey, TableDefinition>,
     indexes: BTreeMap<TableKey, Vec<IndexDefinition>>,

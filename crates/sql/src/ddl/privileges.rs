@@ -1,17 +1,17 @@
 //! `GRANT` and `REVOKE` of the `CONNECT` and `EXECUTE` that `PUBLIC` has. Every login that can write is the owner.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::classify::privileges::{Privilege, take_stored_privilege};
+use tenure_sql_core::quoting::quote_string;
+use tenure_sql_core::routines::calls::BLOCK_FUNCTION;
+use tenure_sql_core::search_path::PUBLIC_SCHEMA;
+use tenure_sql_core::value::Value;
 
 use super::routine::{ROUTINE_KINDS, RoutineName, set_execute_revoked};
 use super::script::Script;
-use crate::classify::privileges::{Privilege, take_stored_privilege};
-use crate::procedural::calls::BLOCK_FUNCTION;
-use crate::quoting::quote_string;
 use crate::schema::definition::Parser;
 use crate::schema::privileges::create_connect_key;
 use crate::schema::{Namespace, Schema};
-use crate::search_path::PUBLIC_SCHEMA;
-use crate::value::Value;
 
 pub(super) fn change_privilege(
     parser: &mut Parser<'_>,

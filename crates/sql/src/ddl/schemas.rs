@@ -1,6 +1,8 @@
 //! `CREATE SCHEMA`, `ALTER SCHEMA` and `DROP SCHEMA`.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::value::Value;
 
 use super::dependencies::create_dependency_error;
 use super::drop::{accept_cascade, add_dependent_views, drop_object, remove_references};
@@ -8,10 +10,8 @@ use super::names::skip_owner;
 use super::routine::{drop_routines_of_relations, drop_routines_where};
 use super::script::Script;
 use super::types::drop_with_dependents;
-use crate::errors::create_unsupported_error;
 use crate::schema::definition::{Parser, Placeholder};
 use crate::schema::{Namespace, ObjectKind, join_stored_name};
-use crate::value::Value;
 
 pub(super) fn create_schema(
     parser: &mut Parser<'_>,

@@ -7,28 +7,27 @@ use std::collections::{BTreeMap, HashSet};
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
+use tenure_sql_core::errors::{create_unsupported_error, render_error};
+use tenure_sql_core::functions::{ASCII_PATTERN_PREFIX, COLLATIONS, is_version_5_function};
+use tenure_sql_core::lexer::{Lexer, Token};
+use tenure_sql_core::quoting::{quote_string, unquote_text};
+use tenure_sql_core::routines::calls::iter_routine_ids;
+use tenure_sql_core::sequence_calls::render_uncalled_count;
+use tenure_sql_core::types::VERSION_5_COLLATION_PREFIX;
+use tenure_sql_core::value::Value;
 
 use super::names::qualify_name;
 use super::pending_schema::PendingSchema;
 use super::trigger::refresh_inserting_triggers;
 use super::verification::EditedTable;
 use crate::bound_names::{BOUND_NAME_PREFIX, iter_bound_names};
-use crate::errors::{create_unsupported_error, render_error};
-
-use crate::functions::{ASCII_PATTERN_PREFIX, COLLATIONS, is_version_5_function};
-use crate::lexer::{Lexer, Token};
-use crate::procedural::calls::iter_routine_ids;
-use crate::quoting::{quote_string, unquote_text};
 use crate::row_source::ROW_SOURCE_TABLE;
 use crate::schema::definition::{
     Constraint, ConstraintKind, Expression, Marker, Placeholder, TableDefinition,
 };
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
-use crate::sequence_calls::render_uncalled_count;
 use crate::translate::Translation;
-use crate::types::VERSION_5_COLLATION_PREFIX;
-use crate::value::Value;
 
 pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ ";
 /// A replaced definition has a constraint of this name. Dropping it makes SQLite change the schema
@@ -113,7 +112,7 @@ pub fn assigns_oids(schema: Schema<'_>, translation: &Translation, namespace: Na
         })
 }
 
-pub(super) struct Script<'a> {
+pub(crate) struct Script<'a> {
     /// The schema before the script runs. It resolves stored text, whose names need no schema.
     pub schema: Schema<'a>,
     /// The same with the session's `search_path`, for the statement's own text.
@@ -541,12 +540,12 @@ impl<'a> Script<'a> {
 }
 
 /// Describes a part of the stored text in `sql` that needs cluster version 6. `sql` may have that text in a string literal.
-pub(crate) fn find_version_6_feature(sql: &str) -> Option<&'static str> {
+pub fn find_version_6_feature(sql: &str) -> Option<&'static str> {
     let has_form = |form: &str| sql.contains(form) || sql.contains(&form.replace('\'', "''"));
     (VERSION_6_FORMS.into_iter()).find_map(|(form, feature)| has_form(form).then_some(feature))
 }
 
-pub(crate) fn is_version_5_name(name: &str) -> bool {
+pub fn is_version_5_name(name: &str) -> bool {
     name == ROW_SOURCE_TABLE
         || name.starts_with(VERSION_5_COLLATION_PREFIX)
             && COLLATIONS.iter().any(|it| it.name == name)

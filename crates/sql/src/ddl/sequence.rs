@@ -3,6 +3,9 @@
 //! A sequence is a part of the definition of the column that owns it. One without an owner is a placeholder.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::quoting::quote_string;
+use tenure_sql_core::types::Type;
 
 use super::dependencies::create_dependency_error;
 use super::drop::{accept_cascade, drop_object};
@@ -11,14 +14,11 @@ use super::script::Script;
 use super::table::TableEditor;
 use super::take_change;
 use super::types::drop_with_dependents;
-use crate::errors::create_unsupported_error;
-use crate::quoting::quote_string;
 use crate::schema::definition::{
     Identity, Parser, Placeholder, QualifiedName, Sequence, SequenceOptions,
 };
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{Namespace, StoredSequence, join_table_schema, split_stored_name};
-use crate::types::Type;
 
 /// A table and its column, or `None` for `OWNED BY NONE`.
 type OwnerColumn = Option<(QualifiedName, String)>;

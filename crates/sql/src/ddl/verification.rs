@@ -7,9 +7,9 @@
 use std::collections::HashSet;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::quoting::quote_string;
 
 use super::pending_schema::PendingSchema;
-use crate::quoting::quote_string;
 use crate::schema::definition::{Constraint, join_items};
 use crate::schema::{Namespace, ObjectKind, Schema, get_text};
 
@@ -31,7 +31,7 @@ const PARTS_QUERY: &str = "\
       WHERE type = 'trigger' AND tbl_name = ?1 COLLATE NOCASE";
 
 /// A table whose text a statement has replaced.
-pub(super) struct EditedTable {
+pub(crate) struct EditedTable {
     namespace: Namespace,
     name: String,
     /// The script has no edit after the last verification.

@@ -1,6 +1,9 @@
 //! `CREATE VIEW`.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::types::Type;
 
 use super::dependencies::{list_dependents, list_own_triggers};
 use super::drop::drop_object;
@@ -11,14 +14,11 @@ use super::script::Script;
 use super::trigger::refresh_triggers;
 use super::types::check_row_type_name;
 use super::whole_rows::update_whole_rows;
-use crate::errors::create_unsupported_error;
-use crate::lexer::Lexer;
 use crate::schema::definition::{Expression, Parser, QualifiedName, ViewDefinition};
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{
     Column, Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject, join_table_schema,
 };
-use crate::types::Type;
 
 pub(super) fn create_view(
     parser: &mut Parser<'_>,

@@ -1,18 +1,18 @@
 //! Keeps the whole rows in a view or a trigger's condition, as in `to_json(t)`, up to date with the columns of their relation.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::functions::WHOLE_ROW_FUNCTION;
+use tenure_sql_core::lexer::{Lexer, Token};
+use tenure_sql_core::quoting::{format_name, quote_name, quote_string, unquote_text};
+use tenure_sql_core::token_stream::TokenCursor;
 
 use super::dependencies::{find_column_use, list_dependents, list_own_triggers};
 use super::outline::{ColumnUse, Outline};
 use super::script::Script;
 use super::trigger::replace_stub;
-use crate::cursor::Cursor;
-use crate::errors::create_unsupported_error;
-use crate::functions::WHOLE_ROW_FUNCTION;
-use crate::lexer::{Lexer, Token};
-use crate::procedural::trigger::TriggerStub;
-use crate::quoting::{format_name, quote_name, quote_string, unquote_text};
 use crate::resolve::MAX_FIELD_COUNT;
+use crate::routines::trigger::TriggerStub;
 use crate::schema::{ObjectKind, Relation, StoredObject};
 
 const FIELD_FUNCTION: &str = "pg_array_element";
@@ -116,7 +116,7 @@ fn list_field_reads<'v>(
         if token.text != FIELD_FUNCTION {
             continue;
         }
-        let mut cursor = Cursor::for_stored(&view.sql[token.get_end_offset()..]);
+        let mut cursor = TokenCursor::for_stored(&view.sql[token.get_end_offset()..]);
         cursor.expect("(")?;
         let row_sql = cursor.take_until(&[","])?;
         cursor.expect(",")?;
@@ -298,7 +298,7 @@ fn replace_arguments<'a>(
             "List the columns in the view.",
         ));
     }
-    let mut cursor = Cursor::for_stored(sql);
+    let mut cursor = TokenCursor::for_stored(sql);
     let old_arguments = cursor.take_optional_list(|it| it.take_until(&[",", ")"]))?;
     let mut arguments = vec![quote_string(&relation.format_row_header())];
     let fields = old_arguments.into_iter().skip(1).enumerate();

@@ -1,18 +1,18 @@
 //! The text of `INSERT`, `UPDATE` and `DELETE`.
 
 use tenure_protocol::SqlState;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::routines::calls::has_volatile_call;
+use tenure_sql_core::sequence_calls::{DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION};
+use tenure_sql_core::value::Value;
 
 use super::queries::append_index_hint;
 use super::{Generator, Naming, append_clause, join_list};
-use crate::errors::create_unsupported_error;
-use crate::procedural::calls::has_volatile_call;
-use crate::quoting::quote_name;
-use crate::sequence_calls::{DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION};
 use crate::tree::{
     Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, SourceId, Target,
     Upsert,
 };
-use crate::value::Value;
 
 impl Generator<'_> {
     pub(super) fn render_change(&self, change: &Change) -> String {
@@ -99,7 +99,7 @@ impl Generator<'_> {
         sql
     }
 
-    pub(super) fn render_column_names(&self, source: SourceId, indexes: &[usize]) -> String {
+    pub(crate) fn render_column_names(&self, source: SourceId, indexes: &[usize]) -> String {
         join_list(indexes, |&index| {
             self.render_column_name(ColumnReference { source, index })
         })

@@ -1,8 +1,9 @@
 //! The text of expressions, sort keys and windows.
 
+use tenure_sql_core::builtins::{Routine, render_parameter};
+use tenure_sql_core::quoting::quote_name;
+
 use super::{Generator, Naming, append_clause, join_list};
-use crate::quoting::quote_name;
-use crate::routines::{Routine, render_parameter};
 use crate::tree::{Aggregate, ColumnReference, Expression, ExpressionKind, SortKey, Window};
 
 /// Precedes the direction of a sort key that has no `NULLS` clause because it is `NOT NULL`. With the clause,
@@ -121,7 +122,7 @@ impl Generator<'_> {
         })
     }
 
-    pub(super) fn render_reference(&self, reference: ColumnReference) -> String {
+    pub(crate) fn render_reference(&self, reference: ColumnReference) -> String {
         let source = &self.sources[reference.source];
         if source.is_lateral {
             return self.render_lateral_column(reference);

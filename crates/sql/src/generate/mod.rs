@@ -5,18 +5,16 @@
 
 mod changes;
 mod expressions;
-mod legacy_forms;
-mod legacy_keys;
 mod queries;
 mod stages;
 
 use std::cell::{Cell, OnceCell};
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::quoting::quote_name;
 
 pub(crate) use self::expressions::OMITTED_NULL_ORDER;
 pub(crate) use self::queries::Naming;
-use crate::quoting::quote_name;
 use crate::schema::{Namespace, Schema};
 use crate::tree::{ColumnReference, ROWID_NAMES, Source, SourceId, Statement};
 
@@ -26,16 +24,16 @@ const BASE_COPY_LIMIT: usize = 64 << 20;
 const COPY_LIMIT_PER_BYTE: usize = 64;
 
 pub(crate) struct Generator<'a> {
-    schema: Schema<'a>,
-    sources: &'a [Source],
+    pub(crate) schema: Schema<'a>,
+    pub(crate) sources: &'a [Source],
     /// The database whose schema will hold the text, as part of a view or trigger.
-    stored_in: Option<Namespace>,
+    pub(crate) stored_in: Option<Namespace>,
     /// The statement's rows go to a routine or to another part of it. Only the encoder for clients accepts every
     /// form of a legacy value.
     pub converts_results: bool,
     remaining_size: Cell<usize>,
     /// The first failure, after which the text is discarded.
-    error: OnceCell<SqlError>,
+    pub(crate) error: OnceCell<SqlError>,
 }
 
 impl<'a> Generator<'a> {
@@ -79,7 +77,7 @@ impl<'a> Generator<'a> {
     }
 
     /// Accounts for `sql`, and discards it once the limit is reached.
-    fn charge_text(&self, sql: String) -> String {
+    pub(crate) fn charge_text(&self, sql: String) -> String {
         (self.remaining_size).update(|size| size.saturating_sub(sql.len()));
         match self.remaining_size.get() {
             0 => String::new(),
@@ -87,7 +85,7 @@ impl<'a> Generator<'a> {
         }
     }
 
-    fn render_relation_name(&self, source: SourceId) -> String {
+    pub(crate) fn render_relation_name(&self, source: SourceId) -> String {
         let relation = &self.sources[source].relation;
         let name = quote_name(&relation.name);
         match self.stored_in {
@@ -122,7 +120,10 @@ fn format_derived_name(index: usize) -> String {
     format!("column{}", index + 1)
 }
 
-fn join_list<T>(items: impl IntoIterator<Item = T>, render: impl FnMut(T) -> String) -> String {
+pub(crate) fn join_list<T>(
+    items: impl IntoIterator<Item = T>,
+    render: impl FnMut(T) -> String,
+) -> String {
     let texts = items.into_iter().map(render);
     texts
         .reduce(|list, text| list + ", " + &text)

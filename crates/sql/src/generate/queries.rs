@@ -1,20 +1,19 @@
 //! The text of queries and their `FROM` clauses.
 
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::{Routine, Volatility};
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::routines::calls::iter_routine_ids;
+use tenure_sql_core::types::Type;
 
 use super::{Generator, append_clause, format_derived_name, join_list};
-use crate::procedural::calls::iter_routine_ids;
-use crate::quoting::quote_name;
 use crate::resolve::is_late_input;
-use crate::routines::{Routine, Volatility};
-use crate::row_source::SELECT_LIST_SOURCE;
-use crate::row_source::choose_row_source;
+use crate::row_source::{SELECT_LIST_SOURCE, choose_row_source};
 use crate::schema::stored_catalog;
 use crate::tree::{
     ColumnReference, CommonTable, Expression, ExpressionKind, FromItem, IndexHint, JoinKind,
     Origin, Query, QueryBody, Select, SourceId,
 };
-use crate::types::Type;
 
 /// SQLite compiles the constant rows of a `VALUES` as it parses them, and then recurses once for each
 /// other row. After a `WITH`, it compiles all rows in one loop.

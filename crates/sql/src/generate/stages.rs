@@ -4,8 +4,9 @@
 //! of those and is among the first `n` such rows by `c`. An index on `(b, c)` serves both scans, so at
 //! most `2n` rows are sorted. Each further stage adds one such scan.
 
+use tenure_sql_core::quoting::quote_name;
+
 use super::{Generator, append_clause, join_list};
-use crate::quoting::quote_name;
 use crate::tree::{Query, Select, SortKey, SourceId};
 
 impl Generator<'_> {

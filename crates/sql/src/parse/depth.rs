@@ -4,8 +4,7 @@
 //! that tree recurses once for each operator.
 
 use tenure_protocol::{SqlError, SqlState};
-
-use crate::lexer::{Kind, Token};
+use tenure_sql_core::lexer::{Kind, Token};
 
 /// The deepest nesting of parentheses and `CASE` expressions.
 pub(super) const MAX_NESTING_DEPTH: usize = 100;

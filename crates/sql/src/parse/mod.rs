@@ -1,6 +1,6 @@
 //! Parses SQL text into `sqlparser`'s syntax tree.
 //!
-//! The tokens come from [`crate::lexer`], so the parser and the gateway's splitter agree on where
+//! The tokens come from [`tenure_sql_core::lexer`], so the parser and the gateway's splitter agree on where
 //! each string and comment ends. The `column` of a span is a byte offset plus one.
 
 mod depth;
@@ -16,6 +16,9 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::{create_syntax_error, create_unsupported_error};
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::lexer::Lexer;
 
 pub(crate) use self::depth::create_depth_error;
 use self::depth::{MAX_NESTING_DEPTH, create_nesting_error};
@@ -29,9 +32,6 @@ pub(crate) use self::tokens::VARIADIC_MARKER;
 use self::tokens::tokenize;
 pub(crate) use self::type_names::{get_cast_name, parse_custom_type, resolve_builtin_type};
 pub(crate) use self::upsert::{ConflictTarget, Upsert};
-use crate::errors::{create_syntax_error, create_unsupported_error};
-use crate::identifier::Identifier;
-use crate::lexer::Lexer;
 
 /// The parser recurses up to three times for one pair of parentheses, and once for each operator
 /// whose right operand is open.
@@ -122,7 +122,7 @@ fn convert_error(sql: &str, error: &ParserError) -> SqlError {
 /// Returns about how many bytes the tokens and both trees of `sql` take at most.
 pub fn estimate_tree_size(sql: &str) -> usize {
     let mut follows_parenthesis = false;
-    let measure_token = |token: crate::lexer::Token<'_>| {
+    let measure_token = |token: tenure_sql_core::lexer::Token<'_>| {
         let is_parenthesis = token.text == "(";
         let is_nested =
             std::mem::replace(&mut follows_parenthesis, is_parenthesis) && is_parenthesis;

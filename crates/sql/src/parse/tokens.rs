@@ -5,13 +5,14 @@
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::{create_syntax_error, create_unsupported_error};
+use tenure_sql_core::lexer;
+use tenure_sql_core::lexer::{Kind, Lexer};
+use tenure_sql_core::parameters::ParameterNumbering;
+use tenure_sql_core::quoting::{decode_string, unquote_text};
 
 use super::depth::DepthEstimator;
 use super::gaps::normalize_suffix;
-use crate::errors::{create_syntax_error, create_unsupported_error};
-use crate::lexer::{self, Kind, Lexer};
-use crate::parameters::ParameterNumbering;
-use crate::quoting::{decode_string, unquote_text};
 
 /// `sqlparser` knows the keywords of many other dialects, some of which it parses in every one. Here
 /// they are ordinary names, so the syntax tree cannot hold those clauses.

@@ -2,11 +2,10 @@
 
 use sqlparser::ast;
 use tenure_protocol::{SqlError, SqlState};
-
-use crate::cursor::Cursor;
-use crate::errors::create_syntax_error;
-use crate::type_syntax::TypeSyntax;
-use crate::types::{Type, find_type, is_extension_type};
+use tenure_sql_core::errors::create_syntax_error;
+use tenure_sql_core::token_stream::TokenCursor;
+use tenure_sql_core::type_syntax::TypeSyntax;
+use tenure_sql_core::types::{Type, find_type, is_extension_type};
 
 /// Returns the name with its modifiers, in lower case and without its schema. Only `"char"` keeps quotes.
 fn format_type_name(data_type: &ast::DataType) -> String {
@@ -44,7 +43,7 @@ pub(crate) fn parse_custom_type(data_type: &ast::DataType) -> Option<TypeSyntax>
         element = inner;
     }
     let text = matches!(element, ast::DataType::Custom(..)).then(|| data_type.to_string())?;
-    Cursor::new(&text).take_type_syntax().ok()
+    TokenCursor::new(&text).take_type_syntax().ok()
 }
 
 pub(crate) fn resolve_builtin_type(data_type: &ast::DataType) -> Result<Type, SqlError> {

@@ -1,15 +1,17 @@
 //! The statements that call an advisory lock function. Their form runs the call exactly once.
 
 use sqlparser::ast::{self, Expr, SelectItem};
+use tenure_sql_core::advisory::{AdvisoryAction, AdvisoryCall};
+use tenure_sql_core::builtins::{
+    CastContext, Routine, Volatility, create_function_error, find_cast,
+};
+use tenure_sql_core::routines::calls::ADVISORY_FUNCTION;
+use tenure_sql_core::types::Type;
 
 use super::coercion::list_types;
 use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::{Resolver, Result, refuse};
-use crate::advisory::{AdvisoryAction, AdvisoryCall};
-use crate::procedural::calls::ADVISORY_FUNCTION;
-use crate::routines::{CastContext, Routine, Volatility, create_function_error, find_cast};
 use crate::tree::{Expression, ExpressionKind};
-use crate::types::Type;
 
 impl Resolver<'_> {
     /// Allows one call, if that is all that `query` does.

@@ -5,17 +5,17 @@ use std::vec::IntoIter;
 use sqlparser::ast::{self, Expr, Subscript};
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::builtins::CastContext;
+use tenure_sql_core::codec::array::{Dimension, check_dimensions};
+use tenure_sql_core::types::{Type, get_array_domain};
+use tenure_sql_core::value::Value;
 
 use super::coercion::choose_default_type;
 use super::domains::{find_common_domain, get_element_domain, is_array_domain};
 use super::records::create_native_call;
 use super::{Resolver, Result, fail, refuse};
-use crate::codec::array::{Dimension, check_dimensions};
 use crate::parse::strip_parentheses;
-use crate::routines::CastContext;
 use crate::tree::{Expression, ExpressionKind, Query};
-use crate::types::{Type, get_array_domain};
-use crate::value::Value;
 
 /// Below SQLite's limit on the arguments of a call.
 const MAX_ELEMENTS_PER_CALL: usize = 100;

@@ -1,11 +1,12 @@
 //! PostgreSQL's `"C"` collation, under which only ASCII characters have a case or a class.
 
+use tenure_sql_core::functions::ASCII_PATTERN_PREFIX;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
+
 use super::{Resolver, Result};
-use crate::functions::ASCII_PATTERN_PREFIX;
 use crate::schema::{Column, RelationKind};
 use crate::tree::{Expression, ExpressionKind};
-use crate::types::Type;
-use crate::value::Value;
 
 /// The quotes tell it from SQLite's `BINARY`.
 pub(super) const ASCII_COLLATION: &[&str] = &["(", " COLLATE \"binary\")"];

@@ -5,6 +5,11 @@ use std::sync::Arc;
 
 use sqlparser::ast::{self, AssignmentTarget, Expr};
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::CastContext;
+use tenure_sql_core::errors::abbreviate_text;
+use tenure_sql_core::identifier::join_path;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::coercion::check_assignment;
 use super::comparisons::list_row_fields;
@@ -12,15 +17,9 @@ use super::expressions::is_keyword;
 use super::names::fold_path;
 use super::scope::{Clause, find_rowid_index, is_rowid_name};
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::abbreviate_text;
-use crate::identifier::join_path;
 use crate::parse::{PART_VALUE_MARKER, strip_parentheses};
-use crate::routines::CastContext;
-use crate::schema::split_stored_name;
-use crate::schema::{Column, Generation, Relation};
+use crate::schema::{Column, Generation, Relation, split_stored_name};
 use crate::tree::{Assignment, Expression, ExpressionKind, Query, SourceId};
-use crate::types::Type;
-use crate::value::Value;
 
 /// Returns its first operand, unless that is NULL.
 pub(super) const NULL_CHECK: &[&str] = &["ifnull(", ", ", ")"];

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::routines::calls::iter_routine_ids;
+use tenure_sql_core::search_path::PUBLIC_SCHEMA;
+
 use super::{Resolver, Result};
-use crate::identifier::Identifier;
-use crate::procedural::StoredRoutine;
-use crate::procedural::calls::iter_routine_ids;
+use crate::routines::StoredRoutine;
 use crate::schema::{Column, Namespace, truncate_name};
-use crate::search_path::PUBLIC_SCHEMA;
 use crate::tree::{ColumnReference, Expression};
 
 /// The stored routines that a call can denote.

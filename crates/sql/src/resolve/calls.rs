@@ -5,6 +5,13 @@ use sqlparser::ast::{
     TrimWhereField,
 };
 use tenure_protocol::SqlState;
+use tenure_sql_core::advisory::AdvisoryCall;
+use tenure_sql_core::builtins;
+use tenure_sql_core::builtins::{CastContext, RoutineKind};
+use tenure_sql_core::errors::create_syntax_error;
+use tenure_sql_core::execute::ARGUMENT_FUNCTION;
+use tenure_sql_core::types::{Type, UNKNOWN};
+use tenure_sql_core::value::Value;
 
 use super::coercion::{check_comparable, list_types};
 use super::domains::{find_common_domain, find_result_domain};
@@ -12,14 +19,8 @@ use super::expressions::refuse_expression;
 use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::select::split_outputs;
 use super::{Resolver, Result, fail, refuse};
-use crate::advisory::AdvisoryCall;
-use crate::errors::create_syntax_error;
-use crate::execute::ARGUMENT_FUNCTION;
 use crate::parse::strip_parentheses;
-use crate::routines::{self, CastContext, RoutineKind};
 use crate::tree::{Aggregate, Expression, ExpressionKind, SortKey};
-use crate::types::{Type, UNKNOWN};
-use crate::value::Value;
 
 /// As in SQLite, whose limit nested calls would escape.
 const MAX_ARGUMENT_COUNT: usize = 127;
@@ -123,7 +124,7 @@ impl Resolver<'_> {
             is_distinct || !order.is_empty() || call.filter.is_some() || call.over.is_some();
         self.has_domain_array |= name == "array_agg" && find_common_domain(&arguments).is_some();
         let domain_oid = find_result_domain(&name, &arguments);
-        let routine = match routines::resolve_function(&name, &list_types(&arguments)) {
+        let routine = match builtins::resolve_function(&name, &list_types(&arguments)) {
             Ok(routine) if matches!(routine.kind, RoutineKind::Aggregate | RoutineKind::Window) => {
                 routine
             }
@@ -401,13 +402,13 @@ impl Resolver<'_> {
             }
         }
         let mut routine = self.select_routine(&mut arguments, |types| {
-            routines::resolve_function(name, types)
+            builtins::resolve_function(name, types)
         })?;
         // SQLite's conditional functions accept text among values of another type.
         let is_only_text = |(argument, target): (&Expression, &Type)| {
             matches!(argument.as_constant(), Some(Value::Text(text))
         if argument.data_type == Type::Unknown
-            && routines::convert_literal(text, *target, CastContext::Implicit).is_err())
+            && builtins::convert_literal(text, *target, CastContext::Implicit).is_err())
         };
         if matches!(name, "ifnull" | "iif" | "if" | "min" | "max")
             && arguments
@@ -415,7 +416,7 @@ impl Resolver<'_> {
                 .zip(&routine.argument_types)
                 .any(is_only_text)
         {
-            routine = routines::resolve_function(name, &vec![Type::Any; arguments.len()])?;
+            routine = builtins::resolve_function(name, &vec![Type::Any; arguments.len()])?;
         }
         if matches!(
             name,
@@ -547,7 +548,7 @@ pub(super) fn find_whole_row_argument(call: &ast::Function) -> Option<&ast::Obje
 }
 
 /// Returns the arguments of `call`. A lone `*` is none.
-pub(super) fn list_plain_arguments(call: &ast::Function) -> Result<Vec<&Expr>> {
+pub(crate) fn list_plain_arguments(call: &ast::Function) -> Result<Vec<&Expr>> {
     if !call.within_group.is_empty()
         || call.null_treatment.is_some()
         || call.parameters != FunctionArguments::None

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::builtins::CastContext;
+use tenure_sql_core::errors::abbreviate_text;
+use tenure_sql_core::types::{Type, TypeBody, UserType, is_ascii_collation, split_user_oid};
 
 use super::ascii_collation::{ASCII_COLLATION, UNICODE_COLLATION};
 use super::names::fold_builtin_name;
 use super::operators::check_catalog_operands;
 use super::{Binding, Resolver, Result, fail, refuse};
-use crate::errors::abbreviate_text;
 use crate::parse::CATALOG_OPERAND_MARKER;
-use crate::routines::CastContext;
 use crate::tree::{Expression, ExpressionKind};
-use crate::types::{Type, TypeBody, UserType, is_ascii_collation, split_user_oid};
 
 /// The name and the syntax of each collation that only SQLite has.
 const SQLITE_COLLATIONS: [(&str, &[&str]); 2] = [

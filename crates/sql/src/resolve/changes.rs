@@ -3,21 +3,21 @@
 use sqlparser::ast::{self, Expr, SqliteOnConflict, TableFactor};
 use sqlparser::tokenizer::Span;
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::Volatility;
+use tenure_sql_core::errors::{create_relation_error, create_syntax_error};
 
-use super::candidate_rows::Search;
 use super::expressions::create_existence_test;
 use super::from::find_index_hint;
 use super::joins::create_cross_join;
-use super::late_calls::is_stored_call;
 use super::membership::create_membership_test;
 use super::names::{fold_alias, fold_path};
 use super::scope::{Clause, Output};
 use super::select::split_outputs;
 use super::system_columns::InsertedRow;
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::{create_relation_error, create_syntax_error};
+use crate::optimize::candidate_rows::Search;
+use crate::optimize::deferred_projection::is_stored_call;
 use crate::parse::DataStatement;
-use crate::routines::Volatility;
 use crate::schema::{Relation, RelationKind};
 use crate::tree::{Action, Change, Expression, FromItem, Origin, Query, Select, SourceId, Target};
 

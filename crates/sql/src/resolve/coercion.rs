@@ -1,20 +1,20 @@
 //! Converts expressions and queries to the types that their context requires.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::builtins::{
+    CastContext, Routine, Volatility, convert_constant_with, find_cast, find_common_type,
+};
+use tenure_sql_core::datetime::ClockLiteral;
+use tenure_sql_core::types::{FIRST_USER_OID, RecordType, Type};
+use tenure_sql_core::value::Value;
 
 use super::domains::find_common_domain;
 use super::{ParameterCast, Resolver, Result, fail};
-use crate::datetime::ClockLiteral;
-use crate::routines::{
-    CastContext, Routine, Volatility, convert_constant_with, find_cast, find_common_type,
-};
 use crate::tree::{Expression, ExpressionKind, Query, QueryBody};
-use crate::types::{FIRST_USER_OID, RecordType, Type};
-use crate::value::Value;
 
 impl Resolver<'_> {
     /// Fails with `42846` if `context` allows no such cast.
-    pub(super) fn cast_expression(
+    pub(crate) fn cast_expression(
         &mut self,
         mut expression: Expression,
         target: Type,
@@ -363,7 +363,7 @@ impl Resolver<'_> {
     }
 }
 
-pub(super) fn list_types(expressions: &[Expression]) -> Vec<Type> {
+pub(crate) fn list_types(expressions: &[Expression]) -> Vec<Type> {
     expressions
         .iter()
         .map(|expression| expression.data_type)

@@ -4,17 +4,17 @@ use std::ops::Range;
 
 use sqlparser::ast;
 use tenure_protocol::SqlState;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::routines::calls::STEP_ROWS;
+use tenure_sql_core::types::Type;
 
 use super::casts::find_collation_syntax;
 use super::coercion::choose_default_type;
 use super::from::rename_columns;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
-use crate::identifier::Identifier;
-use crate::procedural::calls::STEP_ROWS;
 use crate::schema::{Column, matches_name};
 use crate::tree::{CommonTable, Expression, Origin, Query, QueryBody, Select};
-use crate::types::Type;
 
 pub(super) struct CommonTableEntry {
     alias: ast::TableAlias,
@@ -165,7 +165,7 @@ impl Resolver<'_> {
     }
 
     /// Returns the query for the rows of the step at `index`.
-    pub(super) fn select_step_rows(&mut self, index: usize, columns: Vec<Column>) -> Result<Query> {
+    pub(crate) fn select_step_rows(&mut self, index: usize, columns: Vec<Column>) -> Result<Query> {
         let arguments = [
             Expression::from_text(STEP_ROWS),
             Expression::from_constant(columns.len().into(), Type::Int8),

@@ -2,18 +2,17 @@
 
 use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::{CastContext, find_common_type, resolve_operator};
+use tenure_sql_core::types::Type;
 
-use super::calls::find_whole_row_argument;
-use super::calls::list_plain_arguments;
+use super::calls::{find_whole_row_argument, list_plain_arguments};
 use super::membership::is_json_scalar;
 use super::names::fold_builtin_name;
 use super::operands::FIRST_CHARACTER;
 use super::select::split_outputs;
 use super::{Resolver, Result, fail};
 use crate::parse::strip_parentheses;
-use crate::routines::{CastContext, find_common_type, resolve_operator};
 use crate::tree::{Expression, ExpressionKind, Query};
-use crate::types::Type;
 
 impl Resolver<'_> {
     /// Returns the fields of a row value, or the one value of any other expression.
@@ -229,7 +228,7 @@ pub(super) fn is_row_constructor(source: &Expr) -> bool {
         || list_row_fields(source).is_ok_and(|it| !std::ptr::eq(it[0], source))
 }
 
-pub(super) fn is_null_literal(source: &Expr) -> bool {
+pub(crate) fn is_null_literal(source: &Expr) -> bool {
     matches!(strip_parentheses(source), Expr::Value(it) if it.value == ast::Value::Null)
 }
 

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::types::{FIRST_USER_OID, Type, UserType, get_array_domain, split_user_oid};
 
 use super::ascii_collation::UNICODE_COLLATION;
 use super::{NODE_WORK, Resolver, Result, refuse};
 use crate::ddl::translate_domain_default;
-use crate::lexer::Lexer;
 use crate::parse::parse_expression;
-use crate::procedural::is_routine_function;
+use crate::routines::is_routine_function;
 use crate::schema::{Column, Relation, RelationKind, definition};
 use crate::tree::{Expression, ExpressionKind};
-use crate::types::{FIRST_USER_OID, Type, UserType, get_array_domain, split_user_oid};
 
 impl Resolver<'_> {
     /// Lets the statement call the stored functions in the check of a domain, or of a row type's domains.

@@ -4,6 +4,10 @@ use std::slice;
 
 use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::parse_number_literal;
+use tenure_sql_core::errors::{abbreviate_text, create_syntax_error};
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::calls::list_plain_arguments;
 use super::comparisons::{is_whole_row_constructor, list_row_fields};
@@ -12,12 +16,8 @@ use super::operators::get_symbol;
 use super::records::{create_native_call, find_constructor_fields};
 use super::scope::Output;
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::{abbreviate_text, create_syntax_error};
 use crate::parse::strip_parentheses;
-use crate::routines::parse_number_literal;
 use crate::tree::{Expression, ExpressionKind, Query};
-use crate::types::Type;
-use crate::value::Value;
 
 pub(super) const ARRAY_HINT: &str = "Use a JSON array, with json_each and json_group_array.";
 

@@ -5,16 +5,16 @@ use std::sync::Arc;
 
 use sqlparser::ast::{self, TableAlias, TableFactor, TableIndexDirective};
 use tenure_protocol::SqlState;
+use tenure_sql_core::errors::create_relation_error;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::types::Type;
 
 use super::calls::list_argument_values;
 use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::create_relation_error;
-use crate::identifier::Identifier;
 use crate::parse::fold_identifier;
 use crate::schema::{Column, Relation, split_stored_name};
 use crate::tree::{Expression, FromItem, IndexHint, Origin};
-use crate::types::Type;
 
 impl Resolver<'_> {
     pub(super) fn resolve_table_factor(&mut self, factor: &TableFactor) -> Result<FromItem> {

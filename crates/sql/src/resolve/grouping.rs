@@ -2,18 +2,17 @@
 
 use sqlparser::ast::{Expr, GroupByExpr};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_syntax_error;
 
 use super::coercion::check_comparable;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::create_syntax_error;
-use crate::parse::fold_identifier;
-use crate::parse::strip_parentheses;
+use crate::parse::{fold_identifier, strip_parentheses};
 use crate::tree::{Aggregate, ColumnReference, Expression, ExpressionKind};
 
 impl Resolver<'_> {
     /// Assigns a call to the innermost query whose columns it uses, and checks that it may appear there.
-    pub(super) fn register_aggregate(
+    pub(crate) fn register_aggregate(
         &mut self,
         aggregate: Aggregate,
         arguments: Vec<Expression>,

@@ -6,25 +6,24 @@ use std::sync::Arc;
 
 use sqlparser::ast::{self, Expr, SetExpr};
 use tenure_protocol::SqlState;
+use tenure_sql_core::datetime::mark_zone_calls;
+use tenure_sql_core::errors::{abbreviate_text, create_syntax_error};
+use tenure_sql_core::lexer::{Lexer, Token};
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::routines::calls::has_volatile_call;
+use tenure_sql_core::sequence_calls::DEFAULT_VALUE_FUNCTION;
+use tenure_sql_core::types::Type;
 
 use super::assignments::{check_value_count, create_default, is_default};
 use super::queries::check_row_lengths;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
-use crate::datetime::mark_zone_calls;
-use crate::errors::{abbreviate_text, create_syntax_error};
-use crate::lexer::{Lexer, Token};
-use crate::parse::strip_parentheses;
-use crate::parse::{self, ConflictTarget, fold_identifier};
-use crate::procedural::calls::has_volatile_call;
-use crate::quoting::unquote_text;
+use crate::parse::{self, ConflictTarget, fold_identifier, strip_parentheses};
 use crate::schema::{Generation, Relation, matches_name};
-use crate::sequence_calls::DEFAULT_VALUE_FUNCTION;
 use crate::tree::{
     Action, Assignment, ColumnReference, Expression, ExpressionKind, Query, QueryBody, SourceId,
     Target, Upsert,
 };
-use crate::types::Type;
 
 type Row = ast::Parens<Vec<Expr>>;
 

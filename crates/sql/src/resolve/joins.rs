@@ -4,14 +4,14 @@ use std::rc::Rc;
 
 use sqlparser::ast::{self, JoinConstraint, JoinOperator};
 use tenure_protocol::SqlState;
+use tenure_sql_core::errors::abbreviate_text;
+use tenure_sql_core::identifier::{Identifier, join_path};
+use tenure_sql_core::types::Type;
 
 use super::names::fold_path;
 use super::scope::{Clause, ScopeColumn, ScopePosition};
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::abbreviate_text;
-use crate::identifier::{Identifier, join_path};
 use crate::tree::{Expression, ExpressionKind, FromItem, Join, JoinKind};
-use crate::types::Type;
 
 /// SQLite's limit.
 const MAX_JOINED_TABLE_COUNT: usize = 64;
@@ -213,7 +213,7 @@ impl Resolver<'_> {
 
 /// Joins two items of a `FROM` list. SQLite plans a join in parentheses by itself, so `left` moves
 /// inside `right` where that keeps the result.
-pub(super) fn create_cross_join(left: FromItem, right: FromItem) -> FromItem {
+pub(crate) fn create_cross_join(left: FromItem, right: FromItem) -> FromItem {
     FromItem::Join(match right {
         FromItem::Join(mut join) if matches!(join.kind, JoinKind::Inner | JoinKind::Left) => {
             join.left = create_cross_join(left, join.left);

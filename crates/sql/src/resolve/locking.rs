@@ -11,6 +11,10 @@
 use std::sync::Arc;
 
 use sqlparser::ast;
+use tenure_sql_core::builtins::{Routine, Volatility};
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::names::fold_path;
 use super::{Resolver, Result, refuse};
@@ -21,14 +25,10 @@ use crate::locking::{
     START_CLAIM_FUNCTION, WaitPolicy,
 };
 use crate::parse::{KEY_STRENGTH_MARKER, parse_query};
-use crate::quoting::quote_name;
-use crate::routines::{Routine, Volatility};
 use crate::schema::{Column, Namespace, RelationKind};
 use crate::tree::{
     Expression, ExpressionKind, FromItem, JoinKind, Origin, Query, QueryBody, Select, SourceId,
 };
-use crate::types::Type;
-use crate::value::Value;
 
 /// `SKIP LOCKED` asks for an incomplete result, so the engine has another validation for what SQLite reads from a
 /// table whose alias starts with this.
@@ -42,7 +42,7 @@ type SourceLock = (Option<Vec<SourceId>>, RowLock);
 pub(super) struct RowKeys {
     tables: Vec<ClauseTable>,
     keys: Vec<Expression>,
-    /// Those of the query's own tables that have an [`UNVALIDATED_ALIAS_PREFIX`].
+    /// The query's own tables whose alias has an [`UNVALIDATED_ALIAS_PREFIX`].
     skipping_sources: Vec<SourceId>,
     /// Present if the values of its fields are the last of `keys`.
     claim_order: Option<ClaimOrder>,
@@ -218,7 +218,7 @@ impl Resolver<'_> {
     }
 
     /// Returns the rowid of the table `source`, or else the columns of its primary key.
-    pub(super) fn list_stored_keys(&self, source: SourceId) -> Vec<Expression> {
+    pub(crate) fn list_stored_keys(&self, source: SourceId) -> Vec<Expression> {
         let (relation, qualifier) = (
             &self.sources[source].relation,
             self.sources[source].qualifier.as_deref(),

@@ -2,6 +2,11 @@
 
 use sqlparser::ast::{BinaryOperator, Expr, InTarget};
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::{CastContext, find_common_type, render_array_elements};
+use tenure_sql_core::codec::array::visit_elements;
+use tenure_sql_core::environment::NoEnvironment;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::coercion::list_types;
 use super::comparisons::{
@@ -11,18 +16,13 @@ use super::comparisons::{
 use super::expressions::ARRAY_HINT;
 use super::grouping::{is_call_at, wrap_in_select};
 use super::{NODE_WORK, Resolver, Result, fail, refuse};
-use crate::codec::array::visit_elements;
-use crate::environment::NoEnvironment;
 use crate::parse::strip_parentheses;
-use crate::routines::{CastContext, find_common_type, render_array_elements};
 use crate::tree::{Expression, ExpressionKind, Query};
-use crate::types::Type;
-use crate::value::Value;
 
 /// A longer list of rows becomes a subquery, because a chain of `OR` counts as depth.
 const MAX_EXPANDED_ROW_COUNT: usize = 100;
 const MAX_EXPANDED_VALUE_COUNT: usize = 900;
-pub(super) const MEMBERSHIP_TEST: &[&str] = &["(", " IN ", ")"];
+pub(crate) const MEMBERSHIP_TEST: &[&str] = &["(", " IN ", ")"];
 
 /// The elements of `array` will be read in a subquery, which SQLite runs only once unless it reads a column.
 pub(super) fn check_array_evaluation(subject: &Expression, array: &Expression) -> Result<()> {

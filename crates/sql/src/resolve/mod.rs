@@ -9,46 +9,33 @@ mod arrays;
 mod ascii_collation;
 mod assignments;
 mod bindings;
-mod call_timing;
-mod calls;
-mod candidate_rows;
+pub(crate) mod calls;
 mod casts;
 mod changes;
-mod claim_order;
-mod coercion;
+pub(crate) mod coercion;
 mod common_tables;
-mod comparisons;
-mod distinct_on;
+pub(crate) mod comparisons;
 mod domains;
-mod earlier_parts;
-mod end_rows;
 mod expressions;
-mod fetched_calls;
-mod filter_pushdown;
 mod from;
 mod grouping;
 mod insert;
-mod joins;
-mod late_calls;
-mod lazy_tables;
-mod legacy_meanings;
-mod legacy_values;
+pub(crate) mod joins;
 mod locking;
-mod membership;
+pub(crate) mod membership;
 mod name_log;
-mod names;
+pub(crate) mod names;
 mod object_names;
 mod operands;
 mod operators;
-mod ordered_scans;
 mod ordered_sets;
 mod ordering;
 mod origins;
 mod partial_assignments;
 mod queries;
-mod records;
+pub(crate) mod records;
 mod row_addresses;
-mod scope;
+pub(crate) mod scope;
 mod select;
 mod sequences;
 mod set_functions;
@@ -57,10 +44,8 @@ mod stored_overloads;
 mod system_columns;
 mod system_relations;
 mod table_functions;
-mod unique_search;
 mod unread_stars;
 mod variables;
-mod window_arguments;
 mod windows;
 
 use std::cell::RefCell;
@@ -70,26 +55,26 @@ use std::sync::Arc;
 use sqlparser::ast;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::advisory::AdvisoryCall;
+use tenure_sql_core::datetime::ClockLiteral;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 pub(crate) use self::bindings::{Binding, RoutineScope, list_routine_oids};
 use self::common_tables::CommonTableEntry;
-pub(crate) use self::late_calls::is_late_input;
 pub(crate) use self::name_log::{
     ColumnUse, EqualitySyntax, LiteralKey, NameLog, NameUse, OperandStart, Placeholders,
     format_placeholder,
 };
 pub(crate) use self::records::MAX_FIELD_COUNT;
 use self::scope::{Clause, Scope};
-use crate::advisory::AdvisoryCall;
-use crate::datetime::ClockLiteral;
-use crate::errors::create_unsupported_error;
 use crate::generate::Generator;
 use crate::locking::RequestedLocks;
+pub(crate) use crate::optimize::deferred_projection::is_late_input;
 use crate::parse::{DataStatement, create_depth_error};
 use crate::schema::{Column, Namespace, Relation, Schema};
 use crate::tree::{Expression, ExpressionKind, Source, Statement};
-use crate::types::Type;
-use crate::value::Value;
 
 /// SQLite's limit on the depth of an expression. It also bounds the stack.
 const MAX_DEPTH: usize = 1000;
@@ -100,7 +85,7 @@ const WORK_LIMIT_PER_BYTE: usize = 16;
 /// The work of creating a node that the statement's text does not spell out.
 const NODE_WORK: usize = 32;
 
-type Result<T> = std::result::Result<T, SqlError>;
+pub(crate) type Result<T> = std::result::Result<T, SqlError>;
 
 /// A cast that applies directly to a parameter.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -111,9 +96,9 @@ pub(crate) struct ParameterCast {
 }
 
 pub(crate) struct Resolver<'a> {
-    schema: Schema<'a>,
+    pub(crate) schema: Schema<'a>,
     /// The database whose schema will hold the text. Such text has no parameters.
-    stored_in: Option<Namespace>,
+    pub(crate) stored_in: Option<Namespace>,
     source_size: usize,
     /// [`Type::Unknown`] until the client or a context gives one.
     pub parameter_types: Vec<Type>,
@@ -151,7 +136,7 @@ pub(crate) struct Resolver<'a> {
     has_unread_star: bool,
     pub routine_scope: RoutineScope,
     /// The calls of `nextval` and `setval` so far.
-    sequence_change_count: usize,
+    pub(crate) sequence_change_count: usize,
     /// If present, collects the types of the branches to which PostgreSQL's planner may reduce a `CASE`
     /// or `coalesce`.
     pub foldable_branch_types: Option<HashSet<Type>>,
@@ -173,7 +158,7 @@ pub(crate) struct Resolver<'a> {
     /// The qualifiers of `sources`, in lower case.
     qualifiers: HashSet<String>,
     /// The enclosing queries, innermost last. Never empty.
-    scopes: Vec<Scope>,
+    pub(crate) scopes: Vec<Scope>,
     common_tables: Vec<CommonTableEntry>,
     common_table_count: usize,
     common_table_use_count: usize,
@@ -290,7 +275,7 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    fn charge_work(&mut self, amount: usize) -> Result<()> {
+    pub(crate) fn charge_work(&mut self, amount: usize) -> Result<()> {
         self.remaining_work = self.remaining_work.checked_sub(amount).ok_or_else(|| {
             let message = "the statement refers to too many tables and columns";
             SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message)
@@ -299,7 +284,7 @@ impl<'a> Resolver<'a> {
     }
 
     /// Clones `expression`. Nested copies would otherwise grow exponentially.
-    fn copy_expression(&mut self, expression: &Expression) -> Result<Expression> {
+    pub(crate) fn copy_expression(&mut self, expression: &Expression) -> Result<Expression> {
         self.charge_work(measure_expression(expression))?;
         Ok(expression.clone())
     }
@@ -335,7 +320,7 @@ impl<'a> Resolver<'a> {
 }
 
 /// Returns the work of copying `expression`.
-fn measure_expression(expression: &Expression) -> usize {
+pub(crate) fn measure_expression(expression: &Expression) -> usize {
     let mut work = 0;
     expression.visit(&mut |part| {
         work += NODE_WORK
@@ -350,7 +335,7 @@ fn measure_expression(expression: &Expression) -> usize {
     work
 }
 
-fn fail<T>(state: SqlState, message: impl Into<String>) -> Result<T> {
+pub(crate) fn fail<T>(state: SqlState, message: impl Into<String>) -> Result<T> {
     Err(SqlError::new(state, message.into()))
 }
 

@@ -9,21 +9,21 @@ use std::sync::Arc;
 
 use sqlparser::ast::{self, Expr, Spanned};
 use sqlparser::tokenizer::Span;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::calls::list_plain_arguments;
 use super::comparisons::{is_whole_row_constructor, list_row_fields};
-use super::legacy_meanings::SourceTypes;
 use super::names::fold_builtin_name;
 use super::scope::{Output, ScopeColumn};
 use super::{Resolver, Result};
 use crate::bound_source::StoredNames;
-use crate::identifier::Identifier;
+use crate::legacy::dialect_differences::SourceTypes;
 use crate::parse::fold_identifier;
-use crate::procedural::StoredRoutine;
+use crate::routines::StoredRoutine;
 use crate::schema::Relation;
 use crate::tree::{ColumnReference, Expression, ExpressionKind, FromItem, SourceId};
-use crate::types::Type;
-use crate::value::Value;
 
 /// The text of a string literal, and the type that its context gives it.
 pub(crate) type LiteralKey = (String, Type);
@@ -46,7 +46,7 @@ pub(crate) struct NameLog {
     pub placeholders: Placeholders,
     /// As in SQLite, a key of `USING` stays among the columns of the left side, instead of preceding them.
     pub keeps_key_positions: bool,
-    /// The literals whose values depend on the session or the schema. That of a `regclass` is its qualified name.
+    /// The literals whose values depend on the session or the schema. The value of a `regclass` is its qualified name.
     pub literals: Vec<(LiteralKey, Value<'static>)>,
     pub uses: Vec<NameUse>,
     /// A column list or a whole row reads the columns of a subquery by their positions.

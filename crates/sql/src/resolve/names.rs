@@ -1,10 +1,10 @@
 //! Identifiers, and the names that PostgreSQL gives to result columns without an alias.
 
 use sqlparser::ast::{self, Expr};
+use tenure_sql_core::execute::ARGUMENT_FUNCTION;
+use tenure_sql_core::identifier::{Identifier, join_path};
 
 use super::calls::get_trim_function;
-use crate::execute::ARGUMENT_FUNCTION;
-use crate::identifier::{Identifier, join_path};
 use crate::parse::{fold_identifier, get_cast_name};
 use crate::tree::{Expression, ExpressionKind};
 
@@ -19,7 +19,7 @@ pub(super) fn fold_path(name: &ast::ObjectName) -> Vec<Identifier> {
 }
 
 /// Returns the name of a function, operator or collation without the schema of the built-in ones.
-pub(super) fn fold_builtin_name(name: &ast::ObjectName) -> String {
+pub(crate) fn fold_builtin_name(name: &ast::ObjectName) -> String {
     match &fold_path(name)[..] {
         [schema, name] if matches!(&**schema, "pg_catalog" | "public") => name.text.clone(),
         [schema, name] if schema.text == "information_schema" && name.starts_with("_pg_") => {

@@ -1,19 +1,20 @@
 //! `regclass` and `regtype` literals, which in a definition must not follow the `search_path` of its reader.
 
+use tenure_sql_core::builtins::{Routine, Volatility};
+use tenure_sql_core::codec::array::list_elements;
+use tenure_sql_core::codec::format_value;
+use tenure_sql_core::environment::NoEnvironment;
+use tenure_sql_core::errors::create_type_error;
+use tenure_sql_core::functions::cast_value;
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::token_stream::TokenCursor;
+use tenure_sql_core::types::{FIRST_USER_OID, RecordType, Type, TypeBody};
+use tenure_sql_core::value::Value;
+
 use super::{Binding, Resolver, Result, refuse};
 use crate::bound_names::{BOUND_NAME_PREFIX, qualify_relation_name};
-use crate::codec::array::list_elements;
-use crate::codec::format_value;
-use crate::cursor::Cursor;
-use crate::environment::NoEnvironment;
-use crate::errors::create_type_error;
-use crate::functions::cast_value;
-use crate::quoting::quote_name;
-use crate::routines::{Routine, Volatility};
 use crate::schema::stored_catalog::ROW_TYPE_OFFSET;
 use crate::tree::{Expression, ExpressionKind};
-use crate::types::{FIRST_USER_OID, RecordType, Type, TypeBody};
-use crate::value::Value;
 
 /// The meaning of their literals depends on the `search_path`.
 const PATH_DEPENDENT_TYPES: [Type; 3] = [
@@ -99,7 +100,7 @@ impl Resolver<'_> {
         } else if self.stored_in.is_none() {
             return Ok(None);
         }
-        let path = Cursor::new(name).take_type_syntax()?.path;
+        let path = TokenCursor::new(name).take_type_syntax()?.path;
         let names = path[..path.len() - 1].iter().chain([&user_type.name]);
         let relation =
             self.bind_relation(&Vec::from_iter(names.map(|it| quote_name(it))).join("."))?;
@@ -117,7 +118,7 @@ impl Resolver<'_> {
 
     /// The name is looked up at each read, so a stored routine needs its schema.
     fn check_routine_name(&self, text: &str) -> Result<()> {
-        let mut cursor = Cursor::new(text);
+        let mut cursor = TokenCursor::new(text);
         if let Ok(name) = cursor.take_identifier()
             && !cursor.accept(".")
             && !self.schema.list_visible_routines(&[name])?.is_empty()

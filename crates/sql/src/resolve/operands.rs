@@ -2,14 +2,14 @@
 
 use sqlparser::ast::{self, AccessExpr, DateTimeField, Expr, Subscript};
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::CastContext;
+use tenure_sql_core::types::Type;
 
 use super::arrays::list_leading_subscripts;
 use super::expressions::{ARRAY_HINT, refuse_expression};
 use super::{Resolver, Result, fail, refuse};
 use crate::parse::{fold_identifier, strip_parentheses};
-use crate::routines::CastContext;
 use crate::tree::Expression;
-use crate::types::Type;
 
 /// The operand of the cast that yields the first byte of a name.
 pub(super) const FIRST_CHARACTER: &[&str] = &["substr(", ", 1, 1)"];

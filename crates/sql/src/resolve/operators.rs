@@ -1,16 +1,16 @@
 //! Logical, arithmetic and pattern operators.
 
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
+use tenure_sql_core::builtins::resolve_operator;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::domains::find_result_domain;
 use super::expressions::{is_keyword, resolve_number};
 use super::scope::Clause;
 use super::{Resolver, Result, refuse};
 use crate::parse::strip_parentheses;
-use crate::routines::resolve_operator;
 use crate::tree::{Expression, ExpressionKind};
-use crate::types::Type;
-use crate::value::Value;
 
 const COMPARISONS: [&str; 6] = ["=", "<>", "<", "<=", ">", ">="];
 /// The operands are a column, a pattern and the characters that end its fixed prefix, each twice.

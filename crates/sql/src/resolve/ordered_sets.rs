@@ -2,12 +2,12 @@
 //! `string_agg(DISTINCT ...)`, since SQLite allows `DISTINCT` only with one argument.
 
 use sqlparser::ast::{self, FunctionArguments};
+use tenure_sql_core::builtins::{CastContext, resolve_function};
+use tenure_sql_core::types::Type;
 
 use super::calls::list_argument_values;
 use super::{Resolver, Result, refuse};
-use crate::routines::{CastContext, resolve_function};
 use crate::tree::{Aggregate, Expression};
-use crate::types::Type;
 
 impl Resolver<'_> {
     /// Returns the array of each `value` that is not NULL, with the clauses of `aggregate`. A volatile `value` requires

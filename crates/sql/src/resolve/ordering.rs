@@ -2,17 +2,16 @@
 
 use sqlparser::ast::{self, Expr, OrderByExpr, OrderBySort};
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::CastContext;
+use tenure_sql_core::errors::abbreviate_text;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::coercion::check_comparable;
 use super::scope::{Clause, Output, create_ambiguity_error};
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::abbreviate_text;
-use crate::parse::fold_identifier;
-use crate::parse::strip_parentheses;
-use crate::routines::CastContext;
+use crate::parse::{fold_identifier, strip_parentheses};
 use crate::tree::{Expression, ExpressionKind, SortKey};
-use crate::types::Type;
-use crate::value::Value;
 
 impl Resolver<'_> {
     /// Resolves the order of a window or an aggregate, whose keys are plain expressions.
@@ -26,7 +25,7 @@ impl Resolver<'_> {
     }
 
     /// Resolves the order of the current query, whose keys can also name or number its `outputs`.
-    pub(super) fn resolve_query_order(
+    pub(crate) fn resolve_query_order(
         &mut self,
         terms: &[OrderByExpr],
         outputs: &[Output],

@@ -2,6 +2,8 @@
 
 use sqlparser::ast::{AccessExpr, Expr};
 use tenure_protocol::SqlState;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::arrays::{list_leading_subscripts, read_part};
 use super::assignments::is_default;
@@ -9,8 +11,6 @@ use super::records::{create_named_record, create_native_call};
 use super::{Resolver, Result, fail, refuse};
 use crate::parse::fold_identifier;
 use crate::tree::Expression;
-use crate::types::Type;
-use crate::value::Value;
 
 impl Resolver<'_> {
     /// Returns `container` with `value` at `target`, which is a name followed by subscripts and fields.

@@ -4,16 +4,16 @@ use sqlparser::ast::{
     self, Expr, LimitClause, OrderByExpr, OrderByKind, SetExpr, SetOperator, SetQuantifier,
 };
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::{CastContext, find_common_type};
+use tenure_sql_core::errors::create_syntax_error;
+use tenure_sql_core::types::Type;
 
 use super::coercion::check_comparable;
 use super::locking::RowKeys;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::create_syntax_error;
-use crate::routines::{CastContext, find_common_type};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody};
-use crate::types::Type;
 
 /// The clauses of a query. As in PostgreSQL, those outside parentheses join those inside.
 #[derive(Default)]
@@ -111,7 +111,7 @@ impl Resolver<'_> {
         Ok(expression)
     }
 
-    pub(super) fn apply_default_types(&mut self, query: Query) -> Result<Query> {
+    pub(crate) fn apply_default_types(&mut self, query: Query) -> Result<Query> {
         self.map_outputs(query, |resolver, _, output| {
             resolver.apply_default_type(output)
         })

@@ -2,22 +2,22 @@
 
 use sqlparser::ast::{AccessExpr, Expr, Ident, Spanned};
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::{CastContext, Routine, find_cast};
+use tenure_sql_core::codec::{FieldNames, format_header};
+use tenure_sql_core::errors::abbreviate_text;
+use tenure_sql_core::functions::WHOLE_ROW_FUNCTION;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::types::{RecordType, Type, UserType};
+use tenure_sql_core::value::Value;
 
 use super::coercion::{choose_default_type, list_types};
 use super::names::fold_path;
 use super::scope::Output;
 use super::select::split_outputs;
 use super::{NODE_WORK, Resolver, Result, fail, refuse};
-use crate::codec::{FieldNames, format_header};
-use crate::errors::abbreviate_text;
-use crate::functions::WHOLE_ROW_FUNCTION;
-use crate::identifier::Identifier;
 use crate::parse::{ALL_FIELDS_MARKER, strip_parentheses};
-use crate::routines::{CastContext, Routine, find_cast};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, SourceId};
-use crate::types::{RecordType, Type, UserType};
-use crate::value::Value;
 
 /// Below SQLite's limit on the arguments of a call.
 pub(crate) const MAX_FIELD_COUNT: usize = 120;
@@ -402,7 +402,7 @@ fn build_record(names: FieldNames<'_>, mut fields: Vec<Expression>, data_type: T
 }
 
 /// Returns a call of the SQLite function `name`.
-pub(super) fn create_native_call(
+pub(crate) fn create_native_call(
     name: &str,
     arguments: Vec<Expression>,
     result_type: Type,

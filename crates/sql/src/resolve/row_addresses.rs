@@ -2,15 +2,16 @@
 //!
 //! No index has that checksum, so a last pass over the statement lets SQLite search by the rowid.
 
+use tenure_sql_core::builtins::Routine;
+use tenure_sql_core::functions::{ADDRESS_FUNCTION, CHECKSUM_FUNCTION, ROWID_FUNCTION};
+use tenure_sql_core::types::Type;
+
 use super::Resolver;
 use super::membership::MEMBERSHIP_TEST;
-use crate::functions::{ADDRESS_FUNCTION, CHECKSUM_FUNCTION, ROWID_FUNCTION};
-use crate::routines::Routine;
 use crate::schema::{Column, RelationKind};
 use crate::tree::{
     Action, Expression, ExpressionKind, Origin, Query, QueryBody, SourceId, Statement,
 };
-use crate::types::Type;
 
 /// Below SQLite's limit on the arguments of a call.
 const COLUMNS_PER_CALL: usize = 100;

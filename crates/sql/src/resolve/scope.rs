@@ -6,30 +6,30 @@ use std::sync::Arc;
 
 use sqlparser::ast;
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
+use tenure_sql_core::errors::abbreviate_text;
+use tenure_sql_core::identifier::{Identifier, join_path};
+use tenure_sql_core::types::{DOMAIN_VALUE_NAME, Type};
 
 use super::domains::get_element_domain;
 use super::set_functions::SetCalls;
 use super::system_columns::SYSTEM_COLUMN_NAMES;
 use super::{Binding, NODE_WORK, Resolver, Result, fail};
-use crate::errors::abbreviate_text;
-use crate::identifier::{Identifier, join_path};
 use crate::parse::fold_identifier;
 use crate::schema::{Column, Namespace, Relation, RelationKind, matches_name, split_stored_name};
 use crate::tree::{
     ColumnReference, Expression, ExpressionKind, ROWID_INDEX, ROWID_NAMES, Source, SourceId, Window,
 };
-use crate::types::{DOMAIN_VALUE_NAME, Type};
 
 /// A result column with its value.
 #[derive(Clone)]
-pub(super) struct Output {
+pub(crate) struct Output {
     pub column: Column,
     pub value: Expression,
 }
 
 /// The names that one query level defines.
 #[derive(Default)]
-pub(super) struct Scope {
+pub(crate) struct Scope {
     pub tables: Vec<ScopeTable>,
     /// What an unqualified name can denote, in the order of `*`.
     pub columns: Vec<ScopeColumn>,
@@ -49,19 +49,19 @@ pub(super) struct Scope {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct ScopePosition {
+pub(crate) struct ScopePosition {
     pub table_index: usize,
     pub column_index: usize,
 }
 
-pub(super) struct ScopeTable {
+pub(crate) struct ScopeTable {
     name: Identifier,
     has_alias: bool,
     pub source: SourceId,
 }
 
 #[derive(Clone)]
-pub(super) enum ScopeColumn {
+pub(crate) enum ScopeColumn {
     Source(ColumnReference),
     /// A column that `USING` or `NATURAL` has merged.
     Merged(Rc<Output>),
@@ -69,7 +69,7 @@ pub(super) enum ScopeColumn {
 
 /// The part of a query that is being resolved.
 #[derive(Clone, Copy, Default)]
-pub(super) enum Clause {
+pub(crate) enum Clause {
     /// The select list or `ORDER BY`.
     #[default]
     Output,
@@ -97,7 +97,7 @@ impl Scope {
 }
 
 impl Resolver<'_> {
-    pub(super) fn get_level(&self) -> usize {
+    pub(crate) fn get_level(&self) -> usize {
         self.scopes.len() - 1
     }
 
@@ -107,11 +107,11 @@ impl Resolver<'_> {
     }
 
     /// Returns the previous clause.
-    pub(super) fn set_clause(&mut self, clause: Clause) -> Clause {
+    pub(crate) fn set_clause(&mut self, clause: Clause) -> Clause {
         std::mem::replace(&mut self.get_scope().clause, clause)
     }
 
-    pub(super) fn run_in_scope<T>(
+    pub(crate) fn run_in_scope<T>(
         &mut self,
         resolve: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
@@ -161,7 +161,7 @@ impl Resolver<'_> {
         self.sources.len() - 1
     }
 
-    pub(super) fn add_derived_source(
+    pub(crate) fn add_derived_source(
         &mut self,
         name: &str,
         columns: Vec<Column>,
@@ -220,7 +220,7 @@ impl Resolver<'_> {
     }
 
     /// Returns `None` for a bare rowid.
-    pub(super) fn find_definition(&self, reference: ColumnReference) -> Option<&Column> {
+    pub(crate) fn find_definition(&self, reference: ColumnReference) -> Option<&Column> {
         self.sources[reference.source]
             .relation
             .columns
@@ -234,7 +234,7 @@ impl Resolver<'_> {
         }
     }
 
-    pub(super) fn create_reference(&self, source: SourceId, index: usize) -> Expression {
+    pub(crate) fn create_reference(&self, source: SourceId, index: usize) -> Expression {
         let reference = ColumnReference { source, index };
         let definition = self.find_definition(reference);
         let data_type = definition.map_or(Type::Int8, |it| it.data_type);
@@ -242,7 +242,7 @@ impl Resolver<'_> {
             .with_domain(definition.and_then(|it| it.get_domain_type()))
     }
 
-    pub(super) fn create_rowid_reference(&self, source: SourceId) -> Option<Expression> {
+    pub(crate) fn create_rowid_reference(&self, source: SourceId) -> Option<Expression> {
         let index = find_rowid_index(&self.sources[source].relation)?;
         Some(self.create_reference(source, index))
     }

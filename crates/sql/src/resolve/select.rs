@@ -8,18 +8,18 @@ use sqlparser::ast::{
 };
 use sqlparser::tokenizer::Span;
 use tenure_protocol::SqlState;
+use tenure_sql_core::errors::create_syntax_error;
+use tenure_sql_core::types::Type;
 
 use super::coercion::check_comparable;
 use super::grouping::is_call_at;
 use super::names::{fold_alias, fold_path};
-use super::ordered_scans::mark_filtered_keys;
 use super::scope::{Clause, Output};
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::create_syntax_error;
+use crate::optimize::ordered_scans::mark_filtered_keys;
 use crate::parse::strip_parentheses;
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey};
-use crate::types::Type;
 
 /// SQLite's limit.
 const MAX_COLUMN_COUNT: usize = 2000;
@@ -266,7 +266,7 @@ impl Resolver<'_> {
     }
 
     /// Returns `SELECT * FROM (query)`.
-    pub(super) fn wrap_query(&mut self, query: Query) -> Result<Query> {
+    pub(crate) fn wrap_query(&mut self, query: Query) -> Result<Query> {
         self.sort_query(query, &[])
     }
 

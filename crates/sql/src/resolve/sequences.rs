@@ -1,18 +1,18 @@
 //! Sequences in a column's default, and in a `FROM` clause.
 
 use sqlparser::ast::{self, Expr};
+use tenure_sql_core::builtins::{Routine, Volatility};
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::quoting::{quote_name, quote_string};
+use tenure_sql_core::search_path::PUBLIC_SCHEMA;
+use tenure_sql_core::sequence_calls::DEFAULT_VALUE_FUNCTION;
+use tenure_sql_core::types::Type;
 
 use super::{Resolver, Result, refuse};
-use crate::identifier::Identifier;
 use crate::parse::strip_parentheses;
-use crate::quoting::{quote_name, quote_string};
-use crate::routines::{Routine, Volatility};
 use crate::schema::definition::{Identity, Parser};
 use crate::schema::{Namespace, split_stored_name};
-use crate::search_path::PUBLIC_SCHEMA;
-use crate::sequence_calls::DEFAULT_VALUE_FUNCTION;
 use crate::tree::{Expression, Query};
-use crate::types::Type;
 
 impl Resolver<'_> {
     /// The call has the sequence's options, so that it needs no catalog. `ALTER SEQUENCE` replaces them.

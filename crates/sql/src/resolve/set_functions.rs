@@ -6,25 +6,24 @@ use serde_json::json;
 use sqlparser::ast::TableAlias;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::builtins::{CastContext, Routine, RoutineKind, resolve_function};
+use tenure_sql_core::types::{RecordType, Type, format_bound_qualifier};
 
 use super::domains::{find_result_domain, get_element_domain};
-use super::end_rows::{create_end_row_option, needs_end_rows};
 use super::joins::create_cross_join;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
-use crate::routines::{CastContext, Routine, RoutineKind, resolve_function};
-use crate::row_source::SELECT_LIST_SOURCE;
-use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT};
+use crate::optimize::set_termination::{create_end_row_option, needs_end_rows};
+use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT, SELECT_LIST_SOURCE};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey, SourceId};
-use crate::types::{RecordType, Type, format_bound_qualifier};
 
 /// A call passes at most this many arguments besides its own.
 const MAX_ADDED_ARGUMENT_COUNT: usize = 3;
 
 /// The calls in one select list. They form one source, since PostgreSQL reads their rows side by side.
 #[derive(Default)]
-pub(super) struct SetCalls {
+pub(crate) struct SetCalls {
     source: Option<SourceId>,
     calls: Vec<Expression>,
 }
@@ -333,7 +332,7 @@ impl Resolver<'_> {
         }
     }
 
-    /// `order` is `None` if the calls get no [end rows](super::end_rows).
+    /// `order` is `None` if the calls get no [end rows](crate::optimize::set_termination).
     pub(super) fn join_set_calls(
         &mut self,
         select: &mut Select,

@@ -2,21 +2,21 @@
 
 use sqlparser::ast::{self, FunctionArguments, TableAlias, TableFactor};
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::{Routine, RoutineKind, Volatility};
+use tenure_sql_core::errors::create_syntax_error;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::routines::calls::{ROUTINE_ROWS, get_call_function, render_routine_id};
+use tenure_sql_core::types::{RecordType, Type};
+use tenure_sql_core::value::Value;
 
 use super::names::fold_alias;
 use super::stored_overloads::StoredCall;
 use super::variables::list_shape_columns;
 use super::{Resolver, Result, fail};
-use crate::errors::create_syntax_error;
-use crate::lexer::Lexer;
-use crate::procedural::calls::{ROUTINE_ROWS, get_call_function, render_routine_id};
-use crate::procedural::nested::DISCARDED_CALL;
-use crate::procedural::{RowShape, StoredRoutine};
-use crate::routines::{Routine, RoutineKind, Volatility};
+use crate::routines::nested::DISCARDED_CALL;
+use crate::routines::{RowShape, StoredRoutine};
 use crate::schema::Column;
 use crate::tree::{Expression, FromItem, Origin, Query, QueryBody, Select};
-use crate::types::{RecordType, Type};
-use crate::value::Value;
 
 /// How a call delivers its result.
 #[derive(Clone, Copy)]

@@ -5,20 +5,19 @@ use std::sync::Arc;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr};
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
+use tenure_sql_core::builtins::{
+    CastContext, StoredOverload, choose_stored_overload, describe_call, has_function,
+};
+use tenure_sql_core::search_path::{PUBLIC_SCHEMA, SearchPath};
+use tenure_sql_core::types::Type;
 
 use super::coercion::list_types;
 use super::names::{fold_alias, fold_path};
 use super::{Resolver, Result, fail, measure_expression, refuse};
 use crate::parse::{VARIADIC_MARKER, parse_expression};
-use crate::procedural::{Parameter, ParameterMode, RoutineResult, StoredRoutine};
-use crate::routines::{
-    CastContext, StoredOverload, choose_stored_overload, describe_call, has_function,
-};
+use crate::routines::{Parameter, ParameterMode, RoutineResult, StoredRoutine};
 use crate::schema::Namespace;
-use crate::search_path::PUBLIC_SCHEMA;
-use crate::search_path::SearchPath;
 use crate::tree::{Expression, ExpressionKind};
-use crate::types::Type;
 
 pub(super) struct StoredCall {
     pub routine: Arc<StoredRoutine>,

@@ -1,11 +1,12 @@
 //! PostgreSQL's system columns `ctid` and `xmax`.
 
+use tenure_sql_core::builtins::{Routine, Volatility};
+use tenure_sql_core::types::Type;
+
 use super::scope::Output;
 use super::{Resolver, Result, refuse};
 use crate::insert::{IS_UPDATED_FUNCTION, MARK_UPDATE_FUNCTION};
-use crate::routines::{Routine, Volatility};
 use crate::tree::{Action, Expression, ExpressionKind, SourceId};
-use crate::types::Type;
 
 /// Those that each table has in PostgreSQL.
 pub(super) const SYSTEM_COLUMN_NAMES: [&str; 6] =

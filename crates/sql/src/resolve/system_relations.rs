@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use sqlparser::ast::TableAlias;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::search_path::SearchPath;
 
 use super::names::fold_alias;
 use super::{Resolver, Result};
 use crate::catalog::{find_system_table, find_system_view};
-use crate::identifier::Identifier;
 use crate::parse::parse_query;
 use crate::schema::{Column, Relation, RelationKind, Schema};
-use crate::search_path::SearchPath;
 use crate::tree::{Expression, FromItem, Origin, Query};
 
 impl<'a> Resolver<'a> {

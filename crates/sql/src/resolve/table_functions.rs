@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use sqlparser::ast::TableAlias;
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::{find_common_type, resolve_operator};
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::types::{RecordType, Type};
+use tenure_sql_core::value::Value;
 
 use super::coercion::list_types;
 use super::domains::get_element_domain;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
-use crate::identifier::Identifier;
-use crate::routines::{find_common_type, resolve_operator};
 use crate::schema::{Column, Relation, RelationKind};
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select};
-use crate::types::{RecordType, Type};
-use crate::value::Value;
 
 const SERIES_FUNCTION: &str = "generate_series";
 

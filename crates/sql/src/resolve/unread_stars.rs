@@ -2,10 +2,10 @@
 
 use sqlparser::ast::{self, Expr, SelectItem};
 use sqlparser::tokenizer::Span;
+use tenure_sql_core::identifier::Identifier;
 
 use super::scope::Output;
 use super::{Binding, Resolver, Result};
-use crate::identifier::Identifier;
 use crate::parse::fold_identifier;
 use crate::schema::Column;
 
@@ -103,8 +103,8 @@ impl Resolver<'_> {
         }
         for (column, new_name) in columns.iter().zip(&alias.columns) {
             self.record_binding(|| {
-                let namesake_count = columns.iter().filter(|it| it.name == column.name).count();
-                let owner = format!("{}.{} {namesake_count}", alias.name, new_name.name);
+                let same_name_count = columns.iter().filter(|it| it.name == column.name).count();
+                let owner = format!("{}.{} {same_name_count}", alias.name, new_name.name);
                 Binding::from_field(&owner, column)
             });
         }

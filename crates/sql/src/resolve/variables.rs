@@ -1,14 +1,14 @@
 //! The variables of a routine, which its statements read as parameters.
 
 use tenure_protocol::SqlState;
+use tenure_sql_core::identifier::{Identifier, join_path};
+use tenure_sql_core::types::Type;
 
 use super::scope::Output;
 use super::{Resolver, Result, fail};
-use crate::identifier::{Identifier, join_path};
-use crate::procedural::{ConflictPolicy, Datum, RowShape, VariableUse, Variables};
+use crate::routines::{ConflictPolicy, Datum, RowShape, VariableUse, Variables};
 use crate::schema::{Column, truncate_name};
 use crate::tree::{CommonTable, Expression, ExpressionKind};
-use crate::types::Type;
 
 /// What a resolver knows of the routines and the steps around and inside its statement.
 #[derive(Default)]
@@ -19,7 +19,7 @@ pub(crate) struct NestedState<'a> {
     pub opens_cursor: bool,
     /// For each parameter.
     pub variable_uses: Vec<VariableUse>,
-    /// See [`NestedStatement`](crate::procedural::NestedStatement).
+    /// See [`NestedStatement`](crate::routines::NestedStatement).
     pub output_slots: Vec<Option<usize>>,
     pub has_call: bool,
     pub has_volatile_call: bool,

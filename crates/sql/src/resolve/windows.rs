@@ -2,16 +2,16 @@
 
 use sqlparser::ast::{self, WindowFrameBound, WindowFrameUnits};
 use tenure_protocol::SqlState;
+use tenure_sql_core::builtins::CastContext;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::coercion::check_comparable;
 use super::names::fold_alias;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, measure_expression, refuse};
 use crate::parse::split_window_name;
-use crate::routines::CastContext;
 use crate::tree::{Expression, Frame, SortKey, Window};
-use crate::types::Type;
-use crate::value::Value;
 
 impl Resolver<'_> {
     pub(super) fn define_windows(

@@ -1,293 +1,37 @@
-//! The operators, functions, aggregates and casts that a statement can use.
+//! Stored routines and the triggers that execute them, as the translator, `tenure-plpgsql` and the engine share them.
 //!
-//! The resolver supplies a name and the arguments' types. It gets a [`Routine`]: the overload that
-//! PostgreSQL would choose, and the SQLite text that computes it on stored forms.
+//! A call is translated to one of the SQL functions in [`tenure_sql_core::routines::calls`], which passes it to the engine's [`RoutineRunner`].
+//! That runs the body's statements *nested* in the calling one, on the same connection.
 
-mod array_functions;
-mod casts;
-mod catalog_functions;
-mod comparisons;
-mod library_functions;
-mod operators;
-mod overloads;
-mod postgres_functions;
-mod refusals;
-mod registered_functions;
-mod signature;
-mod sqlite_functions;
+mod bindings;
+mod datum;
+pub(crate) mod definition;
+mod fetches;
+pub(crate) mod lookup;
+pub(crate) mod nested;
+pub(crate) mod steps;
+mod tokens;
+pub(crate) mod trigger;
 
-use std::sync::LazyLock;
-
-use tenure_protocol::SqlError;
-
-use self::array_functions::ARRAY_FUNCTIONS;
-pub(crate) use self::casts::can_cast;
-pub(crate) use self::casts::convert_constant_with;
-pub use self::casts::{
-    CastContext, convert_constant, convert_literal, find_cast, find_common_type,
-    parse_number_literal,
+pub use tenure_sql_core::errors::{create_syntax_error, create_unsupported_error};
+pub use tenure_sql_core::routines::calls::{
+    RoutineRunner, TriggerCall, TriggerOperation, TriggerOutcome, is_routine_function,
 };
-pub(crate) use self::casts::{render_conversion, render_stored_form};
-use self::catalog_functions::CATALOG_FUNCTIONS;
-use self::comparisons::IndexRange;
-use self::library_functions::LIBRARY_FUNCTIONS;
-use self::operators::OPERATORS;
-use self::overloads::{OverloadTable, index_signatures, select_overload};
-pub(crate) use self::overloads::{StoredOverload, choose_stored_overload};
-use self::postgres_functions::POSTGRES_FUNCTIONS;
-use self::refusals::create_operator_error;
-pub(crate) use self::refusals::{create_function_error, describe_call, is_postgres_function};
-use self::registered_functions::REGISTERED_FUNCTIONS;
-use self::sqlite_functions::SQLITE_FUNCTIONS;
-use crate::functions::ASCII_PATTERN_PREFIX;
-use crate::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};
-use crate::types::Type;
+pub use tenure_sql_core::routines::may_call_stored_routine;
+pub use tenure_sql_core::routines::row_set::{
+    MemoryMeter, MemoryReservation, RowSet, measure_retained_size,
+};
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum Volatility {
-    Immutable,
-    /// The result depends on the clock or the session's time zone, but is fixed within a statement.
-    Stable,
-    Volatile,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RoutineKind {
-    Scalar,
-    /// Also usable as a window function.
-    Aggregate,
-    Window,
-    /// It returns rows.
-    Set,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct Routine {
-    /// The types to which the caller must cast the arguments. Each such cast is implicit.
-    pub argument_types: Vec<Type>,
-    pub result_type: Type,
-    pub kind: RoutineKind,
-    pub volatility: Volatility,
-    /// The database defines it, or its calls must have the same number and order as if it did.
-    pub is_stored: bool,
-    /// The named result columns of a set-returning function.
-    pub columns: Vec<(&'static str, Type)>,
-    /// `{0}` stands for the first argument, and `{0!}` for the same with its type's collation.
-    template: String,
-    index_range: Option<IndexRange>,
-}
-
-static OPERATOR_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| {
-    index_signatures(&[OPERATORS, REGISTERED_FUNCTIONS, ARRAY_FUNCTIONS].concat())
-});
-static POSTGRES_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| {
-    index_signatures(
-        &[
-            POSTGRES_FUNCTIONS,
-            LIBRARY_FUNCTIONS,
-            REGISTERED_FUNCTIONS,
-            ARRAY_FUNCTIONS,
-            CATALOG_FUNCTIONS,
-        ]
-        .concat(),
-    )
-});
-static SQLITE_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| index_signatures(SQLITE_FUNCTIONS));
-
-const IDENTITY_TEMPLATE: &str = "{0}";
-
-impl Routine {
-    pub fn new(argument_types: Vec<Type>, result_type: Type, template: String) -> Self {
-        Self {
-            argument_types,
-            result_type,
-            kind: RoutineKind::Scalar,
-            volatility: Volatility::Immutable,
-            is_stored: false,
-            template,
-            columns: Vec::new(),
-            index_range: None,
-        }
-    }
-
-    /// Returns whether this is a cast between types with the same stored form.
-    pub fn is_identity(&self) -> bool {
-        self.template == IDENTITY_TEMPLATE
-    }
-
-    /// Returns whether SQLite's text for this routine starts with a call of `function`.
-    pub(crate) fn is_call_of(&self, function: &str) -> bool {
-        (self.template.strip_prefix(function)).is_some_and(|it| it.starts_with('('))
-    }
-
-    /// Returns whether the number or the order of its calls can be observed.
-    pub(crate) fn has_side_effect(&self) -> bool {
-        let sequence_functions = [
-            NEXT_VALUE_FUNCTION,
-            SET_VALUE_FUNCTION,
-            CURRENT_VALUE_FUNCTION,
-        ];
-        self.volatility == Volatility::Volatile
-            && (self.is_stored || sequence_functions.iter().any(|it| self.is_call_of(it)))
-    }
-
-    pub(crate) fn is_unnest(&self) -> bool {
-        self.template.starts_with("'unnest', 1, {")
-    }
-
-    /// Makes a call of `unnest` on records return a column for each of their `field_count` fields.
-    pub(crate) fn expand_fields(&mut self, field_count: usize) {
-        self.template = self.template.replacen(
-            "'unnest', 1,",
-            &format!("'unnest_fields', {field_count},"),
-            1,
-        );
-    }
-
-    /// Replaces each case conversion with one that changes only ASCII letters.
-    pub fn use_ascii_case(&mut self) {
-        self.template = (self.template.replace("pg_lower(", "lower("))
-            .replace("pg_upper(", "upper(")
-            .replace(
-                "'initcap', {0}, ''",
-                &format!("'initcap', {{0}}, '{ASCII_PATTERN_PREFIX}'"),
-            );
-    }
-
-    /// Returns SQLite's text for a call. Neither `arguments` nor the result need parentheses.
-    pub fn render(&self, arguments: &[impl AsRef<str>]) -> String {
-        let sql = expand_template(&self.template, |placeholder| {
-            let index: usize = (placeholder.trim_end_matches('!').parse())
-                .expect("a resolved template has only numbered placeholders");
-            let argument = arguments[index].as_ref().to_owned();
-            match placeholder.ends_with('!') {
-                true => self.argument_types[index].collate(argument),
-                false => argument,
-            }
-        });
-        match &self.index_range {
-            Some(index_range) => index_range.add_to_comparison(sql, arguments),
-            None => sql,
-        }
-    }
-
-    /// Like [`Self::render`]. `order_by` is empty or starts with ` ORDER BY`. The result is a single
-    /// call, which `FILTER` and `OVER` may follow.
-    pub fn render_aggregate(
-        &self,
-        arguments: &[impl AsRef<str>],
-        is_distinct: bool,
-        order_by: &str,
-    ) -> String {
-        let mut sql = self.render(arguments);
-        sql.insert_str(sql.len() - 1, order_by);
-        match is_distinct {
-            true => sql.replacen('(', "(DISTINCT ", 1),
-            false => sql,
-        }
-    }
-}
-
-/// Replaces each `{placeholder}` in `template`.
-fn expand_template(template: &str, mut expand: impl FnMut(&str) -> String) -> String {
-    let (mut output, mut rest) = (String::with_capacity(template.len() + 48), template);
-    while let Some((text, tail)) = rest.split_once('{')
-        && let Some((placeholder, tail)) = tail.split_once('}')
-    {
-        output += text;
-        output += &expand(placeholder);
-        rest = tail;
-    }
-    output + rest
-}
-
-/// One operand selects a prefix operator. The third operand of `~~` is LIKE's escape character.
-pub fn resolve_operator(symbol: &str, operands: &[Type]) -> Result<Routine, SqlError> {
-    // `citext` also has these operators for two of its own values, so an untyped subject gets that type.
-    let operands = match (symbol.trim_start_matches('!'), operands) {
-        ("~~" | "~", [Type::Unknown, Type::CITEXT]) => &[Type::CITEXT; 2],
-        _ => operands,
-    };
-    let routine = match (comparisons::find_sqlite_operator(symbol), operands) {
-        (Some(operator), &[left, right]) => comparisons::resolve_comparison(operator, left, right),
-        _ if symbol.starts_with("!~") => select_overload(&symbol[1..], &OPERATOR_TABLE, operands)?
-            .map(|routine| Routine {
-                template: format!("(NOT {})", routine.template),
-                ..routine
-            }),
-        _ => select_overload(symbol, &OPERATOR_TABLE, operands)?,
-    };
-    routine.ok_or_else(|| create_operator_error(symbol, operands))
-}
-
-pub(crate) fn iter_function_names() -> impl Iterator<Item = &'static str> {
-    POSTGRES_TABLE.keys().chain(SQLITE_TABLE.keys()).copied()
-}
-
-pub(crate) fn has_function(name: &str) -> bool {
-    POSTGRES_TABLE.contains_key(name) || SQLITE_TABLE.contains_key(name)
-}
-
-/// `name` is in lower case. `count(*)` has no arguments.
-pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Routine, SqlError> {
-    let routine = match (name, arguments) {
-        ("nullif", &[left, right]) => comparisons::resolve_nullif(left, right)?,
-        ("iif" | "if", [_, _, ..]) => Some(sqlite_functions::resolve_iif(arguments)),
-        ("greatest" | "least", _) if !arguments.iter().all(|argument| argument.is_comparable()) => {
-            None
-        }
-        // With the type code, one call would exceed SQLite's limit of 127 arguments.
-        ("greatest" | "least", _) if arguments.len() == 127 => {
-            select_overload(name, &POSTGRES_TABLE, arguments)?.map(|routine| {
-                let (prefix, _) = routine.template.split_once('{').unwrap_or_default();
-                Routine {
-                    template: format!(
-                        "{prefix}{}",
-                        routine.template.replacen(", {2}", "), {2}", 1)
-                    ),
-                    ..routine
-                }
-            })
-        }
-        // PostgreSQL reads these calls as casts.
-        (
-            "date" | "json" | "jsonb" | "text" | "bool" | "int2" | "int4" | "int8" | "float4"
-            | "float8" | "inet",
-            &[source],
-        ) if source != Type::Any
-            && let target = Type::from_name(name, &[])?
-            && let Some(cast) = find_cast(source, target, CastContext::Explicit) =>
-        {
-            Some(cast)
-        }
-        _ => match select_overload(name, &POSTGRES_TABLE, arguments)? {
-            None => select_overload(name, &SQLITE_TABLE, arguments)?,
-            found => found,
-        },
-    };
-    routine.ok_or_else(|| create_function_error(name, arguments))
-}
-
-/// Returns a query for the elements of an array. It has no rows if the array is NULL.
-pub fn render_array_elements(array_sql: &str, element: Type) -> String {
-    match element {
-        Type::Bytea => format!("SELECT unhex(value) FROM json_each({array_sql})"),
-        _ => format!("SELECT value FROM json_each({array_sql})"),
-    }
-}
-
-/// A `jsonb` parameter is bound as it was sent, which a legacy column needs, and normalized here.
-pub fn render_parameter(index: usize, data_type: Type) -> String {
-    let parameter = format!("?{}", index + 1);
-    match data_type {
-        Type::Jsonb
-            if let Some(cast) = find_cast(Type::Json, data_type, CastContext::Assignment) =>
-        {
-            cast.render(&[parameter])
-        }
-        _ => parameter,
-    }
-}
+pub use self::bindings::BindingCheck;
+pub use self::datum::{Datum, RowShape};
+pub use self::definition::{
+    Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, StoredRoutine,
+};
+pub use self::fetches::{CallTiming, FetchedCalls, InputPosition};
+pub(crate) use self::nested::TableQueryScope;
+pub use self::nested::{
+    ConflictPolicy, NestedStatement, VariableUse, Variables, check_nested_syntax, translate_nested,
+};
+pub use self::steps::{EARLIER_CHANGE_FUNCTION, EarlierChange, NestedUse, Step};
+pub use self::tokens::{BodyToken, TokenKind, tokenize_body};
+pub use self::trigger::{FunctionTrigger, LoadedTrigger, TriggerTiming};

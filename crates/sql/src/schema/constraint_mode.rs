@@ -1,13 +1,12 @@
 //! `SET CONSTRAINTS`.
 
-use super::definition::MARKER_PREFIX;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::quoting::quote_name;
 
-use super::definition::{Parser, QualifiedName, TableDefinition};
+use super::definition::{MARKER_PREFIX, Parser, QualifiedName, TableDefinition};
 use super::{Schema, split_stored_name, truncate_name};
-use crate::procedural::trigger::TriggerStub;
-use crate::quoting::quote_name;
+use crate::routines::trigger::TriggerStub;
 
 /// When some deferrable foreign keys are checked, for the rest of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,12 +4,12 @@ use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashSet};
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::routines::calls::iter_routine_ids;
+use tenure_sql_core::search_path::SearchPath;
+use tenure_sql_core::types::iter_used_types;
 
 use super::stored_catalog::{EntryKind, INTERNAL_NAME_PREFIX, ROW_TYPE_OFFSET};
 use super::{Namespace, Schema, get_text, split_stored_name};
-use crate::procedural::calls::iter_routine_ids;
-use crate::search_path::SearchPath;
-use crate::types::iter_used_types;
 
 #[derive(PartialEq, Eq, Hash)]
 struct Definition {

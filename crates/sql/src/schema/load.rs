@@ -4,19 +4,19 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::datetime::has_unmarked_zone_call;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::definition::{IndexDefinition, TableDefinition, ViewDefinition};
-use super::legacy_view::infer_view_types;
 use super::stored_catalog::INTERNAL_NAME_PREFIX;
 use super::{
     Column, Migration, Namespace, ObjectKind, Relation, RelationKind, Row, Schema, StoredObject,
     get_text,
 };
-use crate::datetime::has_unmarked_zone_call;
-use crate::identifier::Identifier;
-use crate::procedural::trigger::is_before_insert_stub;
-use crate::types::Type;
-use crate::value::Value;
+use crate::legacy::view_types::infer_view_types;
+use crate::routines::trigger::is_before_insert_stub;
 
 /// Reading all of `sqlite_schema` costs about as much as scanning it for this many relations.
 const MAX_SCAN_COUNT: usize = 8;
@@ -76,7 +76,7 @@ impl Schema<'_> {
 
     /// Returns whether translating `sql` may resolve a view whose stored text has at least `min_size` bytes.
     pub fn may_resolve_view(self, sql: &str, min_size: usize) -> Result<bool, SqlError> {
-        if !crate::cursor::Cursor::new(sql).accept("ALTER") {
+        if !tenure_sql_core::token_stream::TokenCursor::new(sql).accept("ALTER") {
             return Ok(false);
         }
         let query = format!(
@@ -158,7 +158,7 @@ impl Schema<'_> {
             .and_then(|definition| definition.query.source))
     }
 
-    pub(super) fn load_view(&self, object: &StoredObject) -> Result<Relation, SqlError> {
+    pub(crate) fn load_view(&self, object: &StoredObject) -> Result<Relation, SqlError> {
         let view = ViewDefinition::parse_stored(&object.sql)?;
         let kind = RelationKind::View {
             query_sql: view.query.sql.clone(),

@@ -5,21 +5,20 @@
 //! comes from Tenure 0.1.0 or from a foreign file, and keeps the types and names that it had there.
 
 mod constraint_mode;
-pub(crate) mod definition;
+pub mod definition;
 mod definition_changes;
 mod foreign_keys;
-mod forms;
-mod legacy_view;
 mod load;
+mod named_schemas;
 mod outdated;
 pub(crate) mod privileges;
 mod relation;
 mod search;
 mod sequences;
 pub(crate) mod stored_catalog;
-mod stored_name;
 mod temp_uses;
 mod user_types;
+mod virtual_tables;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
@@ -27,35 +26,36 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use tenure_protocol::{ClusterVersion, SqlError};
+use tenure_sql_core::environment::{Environment, NoEnvironment, SystemCatalog};
+use tenure_sql_core::errors::create_unsupported_error;
+pub(crate) use tenure_sql_core::identifier::MAX_NAME_LENGTH;
+use tenure_sql_core::identifier::{Identifier, LookupName};
+use tenure_sql_core::lexer::{Kind, Lexer};
+use tenure_sql_core::search_path::SearchPath;
+pub use tenure_sql_core::stored_name::{Namespace, split_stored_name};
+pub(crate) use tenure_sql_core::stored_name::{
+    format_stored_name, join_stored_name, join_table_schema, truncate_name,
+};
+pub use tenure_sql_core::value::Row;
+pub(crate) use tenure_sql_core::value::get_text;
 
 pub use self::constraint_mode::ConstraintMode;
 use self::definition::{Marker, Parser};
 pub use self::definition_changes::{DefinitionSet, DefinitionUse};
-pub(crate) use self::forms::PARENT_FORM_PREFIX;
-pub(crate) use self::forms::render_assumption;
-pub use self::forms::{FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
 pub(crate) use self::outdated::may_have_star;
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
 pub(crate) use self::sequences::{StoredSequence, find_sequence_target, list_implicit_sequences};
 pub use self::sequences::{defines_serial_key, parse_max_id};
 use self::stored_catalog::INTERNAL_NAME_PREFIX;
 pub use self::stored_catalog::update_stored_catalog;
-pub(crate) use self::stored_name::{
-    format_stored_name, join_stored_name, join_table_schema, split_stored_name,
-};
 pub(crate) use self::temp_uses::UsedColumn;
 pub use self::user_types::load_user_type;
-use crate::environment::{Environment, NoEnvironment, SystemCatalog};
-use crate::errors::create_unsupported_error;
-pub(crate) use crate::identifier::MAX_NAME_LENGTH;
-use crate::identifier::{Identifier, LookupName};
-use crate::lexer::{Kind, Lexer};
-use crate::procedural::TableQueryScope;
-use crate::procedural::lookup::RoutineDirectory;
-use crate::procedural::trigger::get_trigger_name;
-use crate::search_path::SearchPath;
-pub use crate::value::Row;
-use crate::value::Value;
+pub use self::virtual_tables::{find_content_table, find_module_name};
+pub use crate::legacy::encodings::{FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
+pub(crate) use crate::legacy::encodings::{PARENT_FORM_PREFIX, render_assumption};
+use crate::routines::TableQueryScope;
+use crate::routines::lookup::RoutineDirectory;
+use crate::routines::trigger::get_trigger_name;
 
 static DEFAULT_SEARCH_PATH: SearchPath = SearchPath::DEFAULT;
 
@@ -150,7 +150,7 @@ pub struct SchemaCache {
     directory: stored_catalog::Directory,
     routines: RoutineDirectory,
     outdated: outdated::OutdatedCache,
-    forms: forms::FormCache,
+    pub(crate) forms: crate::legacy::encodings::FormCache,
     is_connect_revoked: OnceCell<bool>,
     /// For each [`Namespace`].
     max_creation_number: OnceCell<u32>,
@@ -168,39 +168,15 @@ impl SchemaCache {
 
 #[derive(Clone, Copy)]
 pub struct Schema<'a> {
-    source: &'a dyn SchemaSource,
-    cache: &'a SchemaCache,
+    pub(crate) source: &'a dyn SchemaSource,
+    pub(crate) cache: &'a SchemaCache,
     searches_temp: bool,
     pub(crate) search_path: &'a SearchPath,
     /// The execution has another path than `search_path`, which `regclass` literals must not follow.
     pub(crate) binds_object_names: bool,
     pub(crate) table_query_scope: Option<&'a TableQueryScope<'a>>,
     /// How deeply the inference of a legacy view's types is nested.
-    inference_depth: usize,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Namespace {
-    Main,
-    Temp,
-}
-
-impl Namespace {
-    /// Accepts PostgreSQL's and SQLite's schema names.
-    pub fn from_name(name: &str) -> Option<Self> {
-        match name {
-            "public" | "main" => Some(Self::Main),
-            "pg_temp" | "temp" => Some(Self::Temp),
-            _ => None,
-        }
-    }
-
-    pub fn get_sqlite_name(self) -> &'static str {
-        match self {
-            Self::Main => "main",
-            Self::Temp => "temp",
-        }
-    }
+    pub(crate) inference_depth: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -430,22 +406,6 @@ impl<'a> Schema<'a> {
     pub(crate) fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
         self.source.query_rows(sql, parameters)
     }
-}
-
-pub(crate) fn get_text<'a>(value: &'a Value<'_>) -> &'a str {
-    match value {
-        Value::Text(text) => text,
-        _ => "",
-    }
-}
-
-/// The schema's part of a stored name does not count.
-pub(crate) fn truncate_name(name: &str) -> &str {
-    if name.len() <= MAX_NAME_LENGTH {
-        return name;
-    }
-    let start = name.len() - split_stored_name(name).1.len();
-    &name[..name.floor_char_boundary(start + MAX_NAME_LENGTH)]
 }
 
 /// Returns whether a statement's `name` denotes the object that is stored as `stored_name`.

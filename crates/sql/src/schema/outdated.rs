@@ -7,19 +7,19 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::functions::Forms;
+use tenure_sql_core::lexer::{Kind, Lexer, Token};
+use tenure_sql_core::quoting::{quote_name, unquote_text};
+use tenure_sql_core::token_stream::TokenCursor;
+use tenure_sql_core::types::Type;
 
 use super::definition::{Expression, TriggerDefinition, ViewDefinition};
 use super::{
     Column, Generation, Migration, ObjectKind, Relation, RelationKind, Schema, StoredObject,
 };
-use crate::cursor::Cursor;
 use crate::ddl::{is_mistranslated, lacks_ascii_rules, list_counterless_sequences};
-use crate::errors::create_unsupported_error;
-use crate::functions::Forms;
-use crate::lexer::{Kind, Lexer, Token};
-use crate::procedural::trigger::get_trigger_name;
-use crate::quoting::{quote_name, unquote_text};
-use crate::types::Type;
+use crate::routines::trigger::get_trigger_name;
 
 #[derive(Default)]
 pub(super) struct OutdatedCache {
@@ -219,7 +219,7 @@ impl Schema<'_> {
 
     fn is_outdated_trigger(&self, trigger: &StoredObject) -> Result<bool, SqlError> {
         let sql = &trigger.sql;
-        let mut cursor = Cursor::for_stored(sql);
+        let mut cursor = TokenCursor::for_stored(sql);
         while cursor.advance().is_some() {
             if cursor.accept("INSERT INTO")
                 && let Ok(name) = cursor.take_name()
@@ -249,11 +249,11 @@ impl Schema<'_> {
     /// It may have been a `*` that preceded those.
     fn omits_added_column(&self, trigger: &StoredObject) -> Result<bool, SqlError> {
         let sql = &trigger.sql;
-        let mut cursor = Cursor::for_stored(sql);
+        let mut cursor = TokenCursor::for_stored(sql);
         while cursor.advance().is_some() {
             if cursor.accept("INTO")
                 && let Ok(name) = cursor.take_name()
-                && let Ok(names) = cursor.take_optional_list(Cursor::take_name)
+                && let Ok(names) = cursor.take_optional_list(TokenCursor::take_name)
                 && let Some(target) = self.find_sqlite_relation(&name)?
                 && let mut columns = target
                     .columns
@@ -319,7 +319,7 @@ fn may_have_outdated_star(
 
 /// Returns whether a select list in the generated text `sql` has an output for each of `columns`, as the expansion of `*` does.
 pub(crate) fn may_have_star(sql: &str, columns: &[Column]) -> bool {
-    let mut cursor = Cursor::for_stored(sql);
+    let mut cursor = TokenCursor::for_stored(sql);
     while let Some(token) = cursor.advance() {
         if token.text == "EXISTS" {
             cursor.accept("( SELECT");
@@ -356,7 +356,7 @@ fn is_outdated_view(sql: &str) -> bool {
 
 /// Returns whether generated text has `DISTINCT` in a recursive term, or a subquery as a list's only element.
 fn has_outdated_text(sql: &str) -> bool {
-    let mut cursor = Cursor::for_stored(sql);
+    let mut cursor = TokenCursor::for_stored(sql);
     while let Some(token) = cursor.advance() {
         let mut lookahead = cursor.clone();
         let is_outdated = match lookahead.accept_any(&["IN ( ( SELECT", "IN ( ( WITH"]) {
@@ -396,8 +396,8 @@ fn has_corrected_form(source: &str) -> bool {
 }
 
 /// Returns whether an upsert, of which `cursor` is at the column list, has a generated id before an explicit one.
-fn is_mixed_upsert(mut cursor: Cursor<'_>, id_name: &str) -> Option<bool> {
-    let names = cursor.take_optional_list(Cursor::take_name).ok()?;
+fn is_mixed_upsert(mut cursor: TokenCursor<'_>, id_name: &str) -> Option<bool> {
+    let names = cursor.take_optional_list(TokenCursor::take_name).ok()?;
     let position = names.iter().position(|name| name == id_name)?;
     let has_upsert = cursor
         .clone()

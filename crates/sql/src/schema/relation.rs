@@ -4,17 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::codec::{FieldNames, format_header};
+use tenure_sql_core::identifier::{Identifier, LookupName};
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::types::{Type, get_array_domain};
 
 use super::definition::{
     ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, Rename,
     TableDefinition,
 };
 use super::{Namespace, StoredColumn, matches_name, split_stored_name};
-use crate::codec::{FieldNames, format_header};
-use crate::identifier::{Identifier, LookupName};
-use crate::quoting::quote_name;
 use crate::schema::definition::list_readable_names;
-use crate::types::{Type, get_array_domain};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Relation {
@@ -306,7 +306,7 @@ impl Relation {
                     indexed_names.contains(&column.name.to_ascii_lowercase()),
                 );
                 column.has_converting_index = column.is_indexed
-                    && index_sql.contains(&crate::routines::render_stored_form(
+                    && index_sql.contains(&tenure_sql_core::builtins::render_stored_form(
                         &quote_name(&column.name),
                         column.data_type,
                     ));

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::search_path::{PUBLIC_SCHEMA, SearchPath};
+use tenure_sql_core::sequence_calls::COUNTER_NAME_PREFIX;
 
 use super::definition::QualifiedName;
 use super::stored_catalog::{EntryKey, EntryKind};
 use super::{Relation, Schema, join_stored_name, split_stored_name};
-use crate::identifier::Identifier;
-use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
-use crate::sequence_calls::COUNTER_NAME_PREFIX;
 
 const TEMP_SCHEMA: &str = "pg_temp";
 

@@ -1,6 +1,11 @@
 //! Finds a sequence by its name.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::abbreviate_text;
+use tenure_sql_core::sequence_calls::{
+    COUNTER_DEFINITION_PREFIX, COUNTER_NAME_PREFIX, SequenceTarget,
+};
+use tenure_sql_core::types::Type;
 
 use super::definition::{
     ColumnDefinition, Identity, Placeholder, QualifiedName, Sequence, TableDefinition,
@@ -10,9 +15,6 @@ use super::{
     Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject, join_table_schema,
     split_stored_name, truncate_name,
 };
-use crate::errors::abbreviate_text;
-use crate::sequence_calls::{COUNTER_DEFINITION_PREFIX, COUNTER_NAME_PREFIX, SequenceTarget};
-use crate::types::Type;
 
 pub(crate) struct StoredSequence {
     /// The table of `column`, or else the sequence's placeholder.

@@ -4,19 +4,19 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::sequence_calls::{DEFAULT_VALUE_FUNCTION, SequenceTarget};
+use tenure_sql_core::types::Type;
 
 use super::definition::{QualifiedName, ViewDefinition};
 use super::stored_catalog::{EntryKey, EntryKind};
 use super::{Namespace, Relation, RelationKind, Schema};
-use crate::lexer::Lexer;
-use crate::quoting::unquote_text;
 use crate::resolve::Binding;
-use crate::sequence_calls::{DEFAULT_VALUE_FUNCTION, SequenceTarget};
-use crate::types::Type;
 
 /// A column of a permanent table, as it was when a temp view that reads it was created. Its JSON is a stored format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct UsedColumn {
+pub struct UsedColumn {
     pub table: String,
     table_oid: Option<u32>,
     pub name: String,

@@ -7,6 +7,15 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use sqlparser::ast;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::lexer::{Kind, Token};
+use tenure_sql_core::quoting::{decode_string, format_name, quote_name, quote_string};
+use tenure_sql_core::search_path::PUBLIC_SCHEMA;
+use tenure_sql_core::token_stream::TokenCursor;
+use tenure_sql_core::types::{
+    BUILTIN_TYPES, Field, Type, TypeBody, UNNAMED_TYPE_PREFIX, UserType, create_missing_oid_error,
+    format_bound_qualifier, parse_bound_qualifier,
+};
 
 use super::definition::Parser;
 use super::stored_catalog::{Entry, EntryKey, EntryKind, ROW_TYPE_OFFSET};
@@ -14,18 +23,7 @@ use super::{
     CatalogCache, Relation, Schema, SchemaCache, SchemaSource, format_stored_name,
     join_stored_name, split_stored_name, truncate_name,
 };
-use crate::cursor::Cursor;
-use crate::errors::create_unsupported_error;
-use crate::identifier::Identifier;
-use crate::lexer::{Kind, Token};
 use crate::parse::{parse_custom_type, resolve_builtin_type};
-use crate::quoting::{decode_string, format_name, quote_name, quote_string};
-use crate::search_path::PUBLIC_SCHEMA;
-use crate::type_syntax::TypeSyntax;
-use crate::types::{
-    BUILTIN_TYPES, Field, Type, TypeBody, UNNAMED_TYPE_PREFIX, UserType, create_missing_oid_error,
-    format_bound_qualifier, parse_bound_qualifier,
-};
 
 /// The type of a literal such as `mood 'happy'`, and the range of its string.
 type TypedLiteral = (Arc<UserType>, Range<usize>);
@@ -75,52 +73,30 @@ pub fn load_user_type(
     Schema::new(source, &cache).get_user_type(type_oid)
 }
 
-impl UserType {
-    pub(crate) fn from_entry(entry: &Entry) -> Result<Self, SqlError> {
-        let (schema, name) = split_stored_name(&entry.key.name);
-        let body = serde_json::from_str(entry.definition.as_deref().unwrap_or_default()).map_err(
-            |error| {
-                SqlError::new(
-                    SqlState::DATA_CORRUPTED,
-                    format!("invalid definition of type \"{name}\": {error}"),
-                )
-            },
-        )?;
-        Ok(Self {
-            oid: TypeOid(entry.oid + ROW_TYPE_OFFSET),
-            schema: schema.map(str::to_owned),
-            name: name.to_owned(),
-            body,
-        })
-    }
+fn parse_type_entry(entry: &Entry) -> Result<UserType, SqlError> {
+    let (schema, name) = split_stored_name(&entry.key.name);
+    let body =
+        serde_json::from_str(entry.definition.as_deref().unwrap_or_default()).map_err(|error| {
+            SqlError::new(
+                SqlState::DATA_CORRUPTED,
+                format!("invalid definition of type \"{name}\": {error}"),
+            )
+        })?;
+    Ok(UserType {
+        oid: TypeOid(entry.oid + ROW_TYPE_OFFSET),
+        schema: schema.map(str::to_owned),
+        name: name.to_owned(),
+        body,
+    })
+}
 
-    pub(crate) fn get_stored_name(&self) -> String {
-        join_stored_name(self.schema.as_deref(), &self.name)
-    }
-
-    pub(crate) fn get_entry_key(&self) -> EntryKey {
-        EntryKey::new(EntryKind::Type, "", &self.get_stored_name())
-    }
-
-    /// Returns the type that `syntax`, which names this one, denotes.
-    pub(crate) fn apply_syntax(&self, syntax: &TypeSyntax) -> Result<Type, SqlError> {
-        if !syntax.modifiers.is_empty() {
-            let message = format!("type modifier is not allowed for type \"{}\"", self.name);
-            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
-        } else if !syntax.is_array {
-            return Ok(self.get_type());
-        }
-        (self
-            .get_type()
-            .to_array()
-            .filter(|_| self.as_domain().is_none()))
-        .ok_or_else(|| {
-            create_unsupported_error("an array of a domain", "Use an array of its base type.")
-        })
+impl EntryKey {
+    pub(crate) fn for_type(user_type: &UserType) -> Self {
+        Self::new(EntryKind::Type, "", &user_type.get_stored_name())
     }
 }
 
-fn is_at_regtype_cast(mut cursor: Cursor<'_>) -> bool {
+fn is_at_regtype_cast(mut cursor: TokenCursor<'_>) -> bool {
     let casts = [
         ":: regtype",
         ":: pg_catalog . regtype",
@@ -139,7 +115,7 @@ impl<'a> Schema<'a> {
         let entries = self.list_entries("kind = ?1 ORDER BY oid", &[EntryKind::Type.get_name()])?;
         let types: Vec<_> = entries
             .iter()
-            .map(|it| UserType::from_entry(it).map(Arc::new))
+            .map(|it| parse_type_entry(it).map(Arc::new))
             .collect::<Result<_, _>>()?;
         let indexes = entries
             .into_iter()
@@ -263,7 +239,7 @@ impl<'a> Schema<'a> {
         &self,
         text: &str,
     ) -> Result<Option<(Arc<UserType>, bool)>, SqlError> {
-        let mut cursor = Cursor::new(text);
+        let mut cursor = TokenCursor::new(text);
         let (Ok(mut syntax), None) = (cursor.take_type_syntax(), cursor.peek()) else {
             return Ok(None);
         };
@@ -298,7 +274,7 @@ impl<'a> Schema<'a> {
         source: &str,
         token: Token<'_>,
     ) -> Result<Option<TypedLiteral>, SqlError> {
-        let mut cursor = Cursor::new(&source[token.start..]);
+        let mut cursor = TokenCursor::new(&source[token.start..]);
         let names = token
             .is_name()
             .then(|| cursor.take_type_syntax().ok())
@@ -328,7 +304,7 @@ impl<'a> Schema<'a> {
     /// the spelling that a stored definition needs.
     pub(crate) fn bind_names(&self, source: &str) -> Result<String, SqlError> {
         let (mut cursor, mut output, mut copied_end) =
-            (Cursor::for_single_statement(source), String::new(), 0);
+            (TokenCursor::for_single_statement(source), String::new(), 0);
         // Whether each open parenthesis follows `CAST`.
         let (mut are_casts, mut follows_cast, mut follows_next_value) = (Vec::new(), false, false);
         let (mut follows_regtype, mut follows_qualifier) = (false, false);

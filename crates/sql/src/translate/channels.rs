@@ -1,19 +1,19 @@
 //! `LISTEN`, `UNLISTEN` and `NOTIFY`.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::channel_calls::{LISTEN_FUNCTION, UNLISTEN_FUNCTION};
+use tenure_sql_core::quoting::quote_string;
+use tenure_sql_core::token_stream::TokenCursor;
 
 use super::{Translation, translate_data_statement};
-use crate::channel_calls::{LISTEN_FUNCTION, UNLISTEN_FUNCTION};
-use crate::cursor::Cursor;
-use crate::quoting::quote_string;
 use crate::schema::Schema;
 
 pub(super) fn translate_channel_command(
     sql: &str,
     schema: Schema<'_>,
 ) -> Result<Translation, SqlError> {
-    let mut cursor = Cursor::new(sql);
-    let take_channel = |cursor: &mut Cursor<'_>| {
+    let mut cursor = TokenCursor::new(sql);
+    let take_channel = |cursor: &mut TokenCursor<'_>| {
         cursor
             .take_name()
             .map(|it| quote_string(crate::schema::truncate_name(&it)))

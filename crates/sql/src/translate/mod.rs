@@ -5,33 +5,35 @@
 //! same for the expressions and queries inside it.
 
 mod channels;
+mod copy;
 
 use tenure_protocol::statement::{Column, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
-
-use self::channels::translate_channel_command;
-use crate::advisory::AdvisoryCall;
-use crate::copy::{CopyTarget, build_statement};
-use crate::cursor::Cursor;
-use crate::datetime::ClockLiteral;
-use crate::ddl::{self, check_temp_triggers, translate_definition};
-use crate::directives::{
+use tenure_sql_core::advisory::AdvisoryCall;
+use tenure_sql_core::datetime::ClockLiteral;
+use tenure_sql_core::directives::{
     BOUND_NAMES_DIRECTIVE, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, check_grammar,
 };
-use crate::errors::create_unsupported_error;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::search_path::SearchPath;
+use tenure_sql_core::split::split_statements;
+use tenure_sql_core::token_stream::TokenCursor;
+use tenure_sql_core::types::{Type, VOID, oid};
+use tenure_sql_core::with_statement::WithStatement;
+
+use self::channels::translate_channel_command;
+use self::copy::{CopyTarget, build_statement};
+use crate::ddl::{self, check_temp_triggers, translate_definition};
 use crate::locking::{RequestedLocks, TableLocks};
 use crate::parse::{parse_data_statement, parse_expression};
 use crate::pragma::find_pragma_column_type;
-use crate::procedural::nested::translate_block;
-use crate::procedural::steps::{WithStatement, check_data_syntax};
-use crate::procedural::{CallTiming, FetchedCalls, NestedUse, Step, may_call_stored_routine};
 use crate::resolve::{ParameterCast, Resolver};
+use crate::routines::nested::translate_block;
+use crate::routines::steps::{check_data_syntax, translate_steps};
+use crate::routines::{CallTiming, FetchedCalls, NestedUse, Step, may_call_stored_routine};
 use crate::schema::{self, ConstraintMode, Namespace, Schema};
-use crate::search_path::SearchPath;
-use crate::split::split_statements;
 use crate::template::Literals;
 use crate::tree::{Action, Statement};
-use crate::types::{Type, VOID, oid};
 
 pub(crate) const DATA_COMMANDS: &[&str] = &[
     "SELECT", "INSERT", "UPDATE", "DELETE", "WITH", "VALUES", "TABLE", "REPLACE", "(",
@@ -181,7 +183,7 @@ fn translate_command(
         let message = "cannot insert multiple commands into a prepared statement";
         return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
     }
-    let mut cursor = Cursor::new(sql);
+    let mut cursor = TokenCursor::new(sql);
     let is_definition = is_definition(sql);
     if is_syntax_check {
         return check_syntax(sql, schema).map(|()| Translation::default());
@@ -248,7 +250,7 @@ fn translate_command(
 /// Returns whether `sql` is DDL, which has neither parameters nor rows.
 pub fn is_definition(sql: &str) -> bool {
     !sql.starts_with(SYNTAX_CHECK_DIRECTIVE)
-        && Cursor::new(sql).accept_any(&[
+        && TokenCursor::new(sql).accept_any(&[
             "CREATE", "ALTER", "DROP", "TRUNCATE", "COMMENT", "GRANT", "REVOKE",
         ])
 }
@@ -259,7 +261,7 @@ fn translate_explain(
     declared_types: &[TypeOid],
     schema: Schema<'_>,
 ) -> Result<Translation, SqlError> {
-    let mut cursor = Cursor::new(sql);
+    let mut cursor = TokenCursor::new(sql);
     let prefix = if cursor.accept("QUERY PLAN") {
         "EXPLAIN QUERY PLAN "
     } else {
@@ -301,7 +303,7 @@ pub(crate) fn translate_data_statement(
     translate_with_resolver(sql, &mut resolver).map(|(mut translation, _)| {
         if let Some(nested_use) = &mut translation.nested_use {
             nested_use.has_volatile_call &=
-                may_call_stored_routine(sql.as_bytes()) || Cursor::new(sql).is_at("CALL");
+                may_call_stored_routine(sql.as_bytes()) || TokenCursor::new(sql).is_at("CALL");
         }
         translation
     })
@@ -313,14 +315,14 @@ pub(crate) fn translate_with_resolver(
     resolver: &mut Resolver<'_>,
 ) -> Result<(Translation, Vec<schema::Column>), SqlError> {
     match WithStatement::parse_with_write(sql) {
-        Some(statement) => statement.translate(resolver),
+        Some(statement) => translate_steps(&statement, resolver),
         None => translate_single_statement(sql, resolver),
     }
 }
 
 /// Returns the tree of `sql`, which has no write inside `WITH`.
 fn resolve_command(sql: &str, resolver: &mut Resolver<'_>) -> Result<Statement, SqlError> {
-    let mut cursor = Cursor::new(sql);
+    let mut cursor = TokenCursor::new(sql);
     if cursor.accept("CALL") {
         let call = &sql[cursor.get_consumed_end()..];
         resolver.enter_source_part(call);
@@ -423,7 +425,7 @@ fn find_static_oid(data_type: Type) -> TypeOid {
 
 /// `schema` need not have the objects that `sql` names.
 fn check_syntax(sql: &str, schema: Schema<'_>) -> Result<(), SqlError> {
-    let mut cursor = Cursor::new(sql);
+    let mut cursor = TokenCursor::new(sql);
     if cursor.accept_any(DATA_COMMANDS) {
         check_data_syntax(sql)
     } else if cursor.accept_any(&ddl::COMMANDS) {

@@ -11,12 +11,12 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::builtins::Routine;
+use tenure_sql_core::errors::{HINT_SEPARATOR, create_unsupported_error};
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
-use crate::errors::{HINT_SEPARATOR, create_unsupported_error};
-use crate::routines::Routine;
 use crate::schema::{Column, Relation};
-use crate::types::Type;
-use crate::value::Value;
 
 /// The column index of a rowid that has no `INTEGER PRIMARY KEY` as its alias.
 pub(crate) const ROWID_INDEX: usize = usize::MAX;

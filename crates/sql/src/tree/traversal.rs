@@ -1,7 +1,8 @@
 //! Visits the expressions of a tree, including those of its subqueries.
 
+use tenure_sql_core::builtins::Volatility;
+
 use super::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, SourceId, Window};
-use crate::routines::Volatility;
 
 /// Returns whether to visit the parts of its argument too.
 type Visitor<'v, 'a> = &'v mut dyn FnMut(&'a Expression) -> bool;

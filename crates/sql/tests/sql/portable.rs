@@ -1,7 +1,7 @@
 //! An exported definition gives the same values in plain SQLite, and converts back exactly.
 
 use rusqlite::Connection;
-use tenure_sql::portable::{convert_to_portable_sql, restore_exported_sql};
+use tenure_sql_portable::{convert_to_portable_sql, restore_exported_sql};
 
 use crate::database::Database;
 

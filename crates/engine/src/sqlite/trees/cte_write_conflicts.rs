@@ -1,4 +1,4 @@
-//! Implements [`tenure_sql::procedural::EARLIER_CHANGE_FUNCTION`], with the trackers of `patches/changed_rows.c`.
+//! Implements [`tenure_sql::routines::EARLIER_CHANGE_FUNCTION`], with the trackers of `patches/changed_rows.c`.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr::NonNull;
@@ -8,7 +8,7 @@ use rusqlite::functions::Context;
 use rusqlite::types::ValueRef;
 use tenure_protocol::SqlError;
 use tenure_sql::map_error;
-use tenure_sql::procedural::EarlierChange;
+use tenure_sql::routines::EarlierChange;
 use tenure_sql::schema::Namespace;
 use tenure_transaction::TreeId;
 

@@ -6,7 +6,7 @@ use rusqlite::Connection;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::ValueRef;
 use tenure_protocol::SqlError;
-use tenure_sql::procedural::EARLIER_CHANGE_FUNCTION;
+use tenure_sql::routines::EARLIER_CHANGE_FUNCTION;
 use tenure_sql::schema::Namespace;
 use tenure_sql::{
     ClauseTable, IS_RECHECKED_FUNCTION, LOCK_ROWS_FUNCTION, LockingClause, RECHECK_VALUE_FUNCTION,

@@ -3,7 +3,7 @@
 use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::{Lsn, SqlError};
 use tenure_runtime::task::create_stop_error;
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::routines::create_unsupported_error;
 use tenure_sql::schema::Namespace;
 use tenure_sql::{AdvisoryAction, AdvisoryCall};
 use tenure_transaction::{LockKind, LockPosition, LockRequest};

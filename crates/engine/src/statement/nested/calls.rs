@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::coroutine::has_stack_for_routine;
-use tenure_sql::procedural::{
+use tenure_sql::routines::{
     BindingCheck, RoutineDefinition, RoutineRunner, RowSet, TriggerCall, TriggerOperation,
     TriggerOutcome,
 };
@@ -47,11 +47,12 @@ impl RoutineRunner for NestedRunner<'_> {
         check_stack().and_then(|()| tenure_plpgsql::run_block(self, body))
     }
 
-    fn check_routine(&mut self, definition: RoutineDefinition) -> Result<()> {
-        tenure_plpgsql::check_routine(self, definition)
+    fn check_routine(&mut self, definition_json: &str) -> Result<()> {
+        tenure_plpgsql::check_routine(self, RoutineDefinition::from_json(definition_json)?)
     }
 
-    fn check_bindings(&mut self, check: &BindingCheck) -> Result<()> {
+    fn check_bindings(&mut self, check_json: &str) -> Result<()> {
+        let check = BindingCheck::from_json(check_json)?;
         tenure_plpgsql::Host::read_schema(self, |schema| check.verify(schema))
     }
 

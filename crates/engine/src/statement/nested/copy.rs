@@ -10,7 +10,7 @@ use std::rc::Rc;
 use tenure_plpgsql::RunOptions;
 use tenure_protocol::ClusterVersion;
 use tenure_protocol::statement::Execution;
-use tenure_sql::procedural::{TriggerCall, TriggerOperation, TriggerTiming};
+use tenure_sql::routines::{TriggerCall, TriggerOperation, TriggerTiming};
 use tenure_sql::schema::{Namespace, SchemaSource};
 use tenure_transaction::{LockRequest, TableMode};
 

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::routines::create_unsupported_error;
 use tenure_sql::{Translation, Value};
 
 use super::admission::Prerequisite;

@@ -6,7 +6,7 @@ use tenure_plpgsql::{
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{CursorId, NoticeLevel, Settings};
 use tenure_runtime::coroutine::run_undivided;
-use tenure_sql::procedural::RowSet;
+use tenure_sql::routines::RowSet;
 use tenure_sql::schema::Schema;
 use tenure_sql::{Environment, SearchPath, Translation, Value};
 

@@ -27,7 +27,7 @@ use std::rc::Rc;
 use tenure_plpgsql::{CallingRoutine, RunOptions, StatementResult};
 use tenure_protocol::statement::{Execution, Settings};
 use tenure_protocol::{Lsn, SqlError};
-use tenure_sql::procedural::{FetchedCalls, RowSet};
+use tenure_sql::routines::{FetchedCalls, RowSet};
 use tenure_sql::schema::Row;
 use tenure_sql::{ParameterSource, Value};
 

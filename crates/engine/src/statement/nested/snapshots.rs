@@ -11,7 +11,7 @@ use std::rc::Rc;
 use tenure_pages::Snapshot;
 use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::Value;
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::routines::create_unsupported_error;
 use tenure_sql::schema::Row;
 use tenure_transaction::{KeyRange, ReadSet, TreeId};
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_sql::Value;
-use tenure_sql::procedural::{EARLIER_CHANGE_FUNCTION, create_unsupported_error};
+use tenure_sql::routines::{EARLIER_CHANGE_FUNCTION, create_unsupported_error};
 use tenure_sql::schema::Namespace;
 
 use super::{NestedRunner, Result};

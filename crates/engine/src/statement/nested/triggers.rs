@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use tenure_plpgsql::{TriggerEvent, call_trigger};
 use tenure_protocol::statement::Settings;
-use tenure_sql::procedural::{
+use tenure_sql::routines::{
     LoadedTrigger, TriggerCall, TriggerOperation, TriggerOutcome, TriggerTiming,
 };
 use tenure_sql::schema::{ConstraintMode, Row};
@@ -106,7 +106,7 @@ impl NestedRunner<'_> {
         self.reset_poll_detection();
         let copy_row =
             |values: &[Value<'_>]| Row::from_iter(values.iter().map(|it| it.clone().into_owned()));
-        let [old_values, new_values] = call.split_rows(trigger)?;
+        let [old_values, new_values] = trigger.split_rows(call)?;
         if let Some(values) = new_values {
             self.serve_calls(|| trigger.check_domains(old_values, values, &SystemEnvironment))?;
         }

@@ -16,13 +16,13 @@ use tenure_protocol::{ClusterVersion, IsolationName, ResourceLimits, SqlError, S
 use super::image::SharedValues;
 use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
 use crate::wire::backend;
-use tenure_sql::SearchPath;
-use tenure_sql::settings::{
+use tenure_sql_core::SearchPath;
+use tenure_sql_core::settings::{
     self, APPLICATION_NAME, DEFINITIONS, IDLE_IN_TRANSACTION_TIMEOUT, LOCK_TIMEOUT,
     SESSION_AUTHORIZATION, STATEMENT_TIMEOUT, TIME_ZONE, find_definition, normalize_value,
     parse_milliseconds,
 };
-pub(super) use tenure_sql::settings::{
+pub(super) use tenure_sql_core::settings::{
     DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY, format_boolean, get_canonical_name,
     iter_names, parse_boolean, parse_isolation,
 };
@@ -441,7 +441,7 @@ impl Parameters {
         self.limited_statement_timeout =
             (limited != self.timeouts).then(|| settings::format_milliseconds(limited.statement_ms));
         let parsed_zone =
-            tenure_sql::parse_time_zone(self.current.get(TIME_ZONE).unwrap_or_default());
+            tenure_sql_core::parse_time_zone(self.current.get(TIME_ZONE).unwrap_or_default());
         self.time_zone = parsed_zone.unwrap_or_default().0;
         self.interval_style = match self.current.get(settings::INTERVAL_STYLE) {
             Some("iso_8601") => IntervalStyle::Iso8601,

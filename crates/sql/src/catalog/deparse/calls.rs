@@ -1,14 +1,14 @@
 //! Calls of functions.
 
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, TrimWhereField};
+use tenure_sql_core::builtins::resolve_function;
+use tenure_sql_core::quoting::format_name;
+use tenure_sql_core::types::Type;
 
 use super::Deparser;
 use super::term::{Context, Shape, Term, list_types};
 use crate::catalog::extension_names::is_extension_function;
 use crate::parse::fold_identifier;
-use crate::quoting::format_name;
-use crate::routines::resolve_function;
-use crate::types::Type;
 
 impl Deparser<'_> {
     pub(super) fn deparse_call(&self, source: &Expr) -> Option<Term> {

@@ -8,20 +8,20 @@ mod operators;
 mod term;
 
 use sqlparser::ast::{self, Expr, UnaryOperator};
+use tenure_sql_core::builtins::parse_number_literal;
+use tenure_sql_core::environment::{Environment, NoEnvironment};
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{format_name, unquote_text};
+use tenure_sql_core::routines::calls::iter_routine_ids;
+use tenure_sql_core::types::{Type, parse_bound_qualifier};
 
 use self::term::{Context, Shape, Term};
 use super::extension_names::is_extension_function;
 use super::objects::ColumnEntry;
-use crate::environment::{Environment, NoEnvironment};
-use crate::lexer::Lexer;
 use crate::parse::{
     fold_identifier, parse_custom_type, parse_expression, resolve_builtin_type, strip_parentheses,
 };
-use crate::procedural::calls::iter_routine_ids;
-use crate::quoting::{format_name, unquote_text};
-use crate::routines::parse_number_literal;
 use crate::schema::definition::{Expression, KeyOperand};
-use crate::types::{Type, parse_bound_qualifier};
 
 struct Deparser<'a> {
     columns: &'a [ColumnEntry],

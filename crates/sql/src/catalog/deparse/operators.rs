@@ -1,12 +1,12 @@
 //! Operators, and the syntax that PostgreSQL turns into them.
 
 use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
+use tenure_sql_core::builtins::{find_common_type, resolve_operator};
+use tenure_sql_core::types::Type;
 
 use super::Deparser;
 use super::term::{Context, NOT_PRECEDENCE, Shape, Term, list_types};
 use crate::parse::strip_parentheses;
-use crate::routines::{find_common_type, resolve_operator};
-use crate::types::Type;
 
 /// `BETWEEN` repeats its subject, so nested ones would grow exponentially.
 const MAX_REPEATED_SIZE: usize = 1000;

@@ -1,11 +1,12 @@
 //! Constants, casts and parentheses.
 
+use tenure_sql_core::builtins::find_common_type;
+use tenure_sql_core::codec::{format_text, parse_text};
+use tenure_sql_core::quoting::quote_string;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
+
 use super::Deparser;
-use crate::codec::{format_text, parse_text};
-use crate::quoting::quote_string;
-use crate::routines::find_common_type;
-use crate::types::Type;
-use crate::value::Value;
 
 pub(super) struct Term {
     pub text: String,

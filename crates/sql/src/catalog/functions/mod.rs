@@ -3,23 +3,22 @@
 mod privileges;
 mod sizes;
 
-use super::objects::SequenceEntry;
-use crate::quoting::quote_name;
-use crate::schema::definition::Sequence;
-use crate::sequence_calls::SequenceTarget;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::codec::array::build_array;
+use tenure_sql_core::errors::{abbreviate_text, create_argument_error, create_unsupported_error};
+use tenure_sql_core::functions::FunctionResult;
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::sequence_calls::SequenceTarget;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::builtins::{COLLATIONS, OPERATOR_CLASSES, OWNER_OID, TEMP_SCHEMA_OID, find_function};
 use super::names::{Names, create_missing_error};
+use super::objects::SequenceEntry;
 use super::tables::get_class_oid;
-use crate::codec::array::build_array;
-use crate::errors::create_unsupported_error;
-use crate::errors::{abbreviate_text, create_argument_error};
-use crate::functions::FunctionResult;
+use crate::schema::definition::Sequence;
 use crate::schema::get_text;
 use crate::schema::stored_catalog::FIRST_USER_OID;
-use crate::types::Type;
-use crate::value::Value;
 
 /// An argument that a call omits is 0, false or empty.
 #[derive(Clone, Copy)]
@@ -169,7 +168,7 @@ fn find_object(names: &Names<'_>, data_type: Type, name: &str) -> Result<Option<
     }
 }
 
-/// Returns the argument for the functions of [`crate::sequence_calls`].
+/// Returns the argument for the functions of [`tenure_sql_core::sequence_calls`].
 fn find_sequence_target(names: &Names<'_>, oid: u32) -> Result<String, SqlError> {
     let (state, message) = match (
         names.catalog.sequences.find(oid),

@@ -1,6 +1,9 @@
 //! The `has_*_privilege` functions. The database's one role has every privilege on its objects.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::{abbreviate_text, create_argument_error};
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::create_unknown_function_error;
 use crate::catalog::builtins::{
@@ -8,11 +11,8 @@ use crate::catalog::builtins::{
 };
 use crate::catalog::definitions::format_privileges;
 use crate::catalog::names::{Names, create_missing_error};
-use crate::errors::{abbreviate_text, create_argument_error};
 use crate::schema::get_text;
 use crate::schema::stored_catalog::FIRST_USER_OID;
-use crate::types::Type;
-use crate::value::Value;
 
 /// PostgreSQL numbers them from -1 downwards.
 const SYSTEM_COLUMN_COUNT: i64 = 6;

@@ -1,13 +1,13 @@
 //! The sizes of relations, which are those of their SQLite B-trees. Measuring one reads all of its pages.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::value::Value;
 
 use super::Arguments;
 use crate::catalog::builtins::DATABASE_OID;
 use crate::catalog::names::Names;
 use crate::catalog::objects::RelationEntry;
 use crate::schema::{Namespace, get_text};
-use crate::value::Value;
 
 pub(super) fn measure_object(
     names: &Names<'_>,

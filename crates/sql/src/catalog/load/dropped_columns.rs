@@ -1,9 +1,10 @@
 //! Gives each dropped column its row of `pg_attribute`, so that no other column gets its number.
 
+use tenure_sql_core::types::Type;
+
 use super::Loader;
 use crate::catalog::objects::{ColumnEntry, ConstraintBody, ObjectList, RelationEntry};
 use crate::schema::definition::get_column_number;
-use crate::types::Type;
 
 /// `number` counts the present columns of the relation `oid` from 1. It stays 0 for an expression or the whole relation.
 fn skip_dropped_numbers(relations: &ObjectList<RelationEntry>, oid: u32, number: &mut usize) {

@@ -1,13 +1,14 @@
 //! Adds the dependencies that only order a dump. A parallel `pg_restore` follows no other order.
 
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::search_path::parse_names;
+use tenure_sql_core::types::iter_used_types;
+
 use super::Loader;
 use crate::bound_names::iter_bound_names;
 use crate::catalog::builtins::PUBLIC_SCHEMA_OID;
 use crate::catalog::objects::{Catalog, ConstraintBody};
-use crate::lexer::Lexer;
-use crate::quoting::unquote_text;
-use crate::search_path::parse_names;
-use crate::types::iter_used_types;
 
 type ObjectId = (&'static str, u32);
 

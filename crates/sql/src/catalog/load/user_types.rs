@@ -3,20 +3,21 @@
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::is_source_error;
+use tenure_sql_core::routines::calls::iter_routine_ids;
+use tenure_sql_core::types::{
+    ARRAY_TYPE_OFFSET, Domain, FIRST_USER_OID, ROW_TYPE_OFFSET, TypeBody, UserType,
+    format_bound_qualifier,
+};
 
 use super::{Loader, PARSING_COST};
 use crate::catalog::builtins::PUBLIC_SCHEMA_OID;
 use crate::catalog::objects::{ColumnEntry, TypeEntry, TypeKind};
 use crate::catalog::tables::get_class_oid;
 use crate::compile::compile_table_expression;
-use crate::errors::is_source_error;
-use crate::procedural::calls::iter_routine_ids;
 use crate::schema::Namespace;
 use crate::schema::definition::TableDefinition;
-use crate::types::{
-    ARRAY_TYPE_OFFSET, Domain, FIRST_USER_OID, ROW_TYPE_OFFSET, TypeBody, UserType,
-    format_bound_qualifier,
-};
+use crate::schema::stored_catalog::EntryKey;
 
 impl Loader<'_> {
     pub(super) fn add_declared_types(&mut self) -> Result<(), SqlError> {
@@ -62,7 +63,7 @@ impl Loader<'_> {
             let comment = self
                 .oids
                 .entries
-                .get(&user_type.get_entry_key())
+                .get(&EntryKey::for_type(user_type))
                 .and_then(|it| it.comment.clone());
             self.catalog
                 .comments

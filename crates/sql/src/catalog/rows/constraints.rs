@@ -1,13 +1,14 @@
 //! `pg_constraint`, `pg_trigger` and `pg_depend`.
 
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
+
 use super::create_array;
 use super::routines::read_function_trigger;
 use crate::catalog::definitions::encode_node_tree;
 use crate::catalog::objects::{Catalog, ConstraintBody, ConstraintEntry, Dependency, TriggerEntry};
 use crate::catalog::tables::get_class_oid;
-use crate::lexer::Lexer;
-use crate::types::Type;
-use crate::value::Value;
 
 pub(super) fn read_constraint<'a>(
     catalog: &Catalog,

@@ -1,13 +1,14 @@
 //! `pg_index` and `pg_opclass`.
 
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
+
 use super::create_array;
 use super::types::get_collation_oid;
 use crate::catalog::builtins::{CATALOG_SCHEMA_OID, OWNER_OID, OperatorClass, find_operator_class};
 use crate::catalog::definitions::encode_node_tree;
 use crate::catalog::objects::{Catalog, IndexEntry};
 use crate::schema::definition::{KeyKind, KeyOperand};
-use crate::types::Type;
-use crate::value::Value;
 
 pub(super) fn read_index(
     catalog: &Catalog,

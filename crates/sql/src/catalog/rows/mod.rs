@@ -11,13 +11,14 @@ mod system;
 mod types;
 mod user_types;
 
+use tenure_sql_core::codec::array::build_array;
+use tenure_sql_core::environment::{Environment, NoEnvironment};
+use tenure_sql_core::value::Value;
+
 use super::builtins::{
     ACCESS_METHODS, COLLATIONS, FUNCTIONS, LANGUAGES, OPERATOR_CLASSES, TABLESPACES,
 };
 use super::objects::{Catalog, ColumnEntry};
-use crate::codec::array::build_array;
-use crate::environment::{Environment, NoEnvironment};
-use crate::value::Value;
 
 /// The index of an object in its list, and for a column also its index in that relation.
 pub(super) type RowKey = (usize, usize);

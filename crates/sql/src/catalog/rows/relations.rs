@@ -1,16 +1,17 @@
 //! `pg_class`, `pg_attribute`, `pg_attrdef` and `pg_sequence`.
 
+use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
+
 use super::create_array;
 use super::types::{get_collation_oid, read_storage_property};
-use crate::catalog::builtins::find_sqlite_collation;
-use crate::catalog::builtins::{HEAP_OID, OWNER_OID, TEMP_SCHEMA_OID, find_access_method};
+use crate::catalog::builtins::{
+    HEAP_OID, OWNER_OID, TEMP_SCHEMA_OID, find_access_method, find_sqlite_collation,
+};
 use crate::catalog::definitions::encode_node_tree;
-use crate::catalog::objects::ConstraintBody;
-use crate::catalog::objects::{Catalog, RelationEntry, SequenceEntry};
+use crate::catalog::objects::{Catalog, ConstraintBody, RelationEntry, SequenceEntry};
 use crate::schema::definition::{Identity, KEY_COLLATION_OPTION, UNTYPED_COLUMN_OPTION};
 use crate::schema::stored_catalog::{FIRST_USER_OID, ROW_TYPE_OFFSET};
-use crate::types::Type;
-use crate::value::Value;
 
 pub(super) fn read_class<'a>(
     catalog: &Catalog,

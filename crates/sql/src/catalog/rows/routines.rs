@@ -1,14 +1,15 @@
 //! What `pg_proc` and `pg_trigger` show of stored routines and their triggers.
 
+use tenure_sql_core::builtins::Volatility;
+use tenure_sql_core::environment::Environment;
+use tenure_sql_core::value::Value;
+
 use super::create_array;
 use crate::catalog::builtins::{LANGUAGES, OWNER_OID};
 use crate::catalog::definitions::format_privileges;
 use crate::catalog::objects::{RelationEntry, RoutineEntry};
-use crate::environment::Environment;
-use crate::procedural::trigger::TriggerStub;
-use crate::procedural::{Language, ParameterMode};
-use crate::routines::Volatility;
-use crate::value::Value;
+use crate::routines::trigger::TriggerStub;
+use crate::routines::{Language, ParameterMode};
 
 pub(super) fn read_routine<'a>(
     entry: &'a RoutineEntry,

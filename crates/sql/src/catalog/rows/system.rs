@@ -1,12 +1,12 @@
 //! The small tables: the database, its role, schemas, comments, extensions, collations and access methods.
 
+use tenure_sql_core::environment::Environment;
+use tenure_sql_core::value::Value;
+
 use super::RowKey;
-use crate::catalog::builtins::PUBLIC_SCHEMA_OID;
-use crate::catalog::builtins::*;
+use crate::catalog::builtins::{PUBLIC_SCHEMA_OID, *};
 use crate::catalog::definitions::format_privileges;
 use crate::catalog::objects::{Catalog, CommentTarget, ExtensionEntry};
-use crate::environment::Environment;
-use crate::value::Value;
 
 pub(super) fn read_database(
     catalog: &Catalog,

@@ -1,6 +1,9 @@
 //! `pg_type` and `pg_proc`.
 
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::environment::Environment;
+use tenure_sql_core::types::{RECORD, Type, find_element_type, find_type_definition};
+use tenure_sql_core::value::Value;
 
 use super::create_array;
 use super::user_types::read_declared_type;
@@ -10,9 +13,6 @@ use crate::catalog::builtins::{
 use crate::catalog::deparse::deparse_expression;
 use crate::catalog::names::Names;
 use crate::catalog::objects::{Catalog, TypeEntry, TypeKind};
-use crate::environment::Environment;
-use crate::types::{RECORD, Type, find_element_type, find_type_definition};
-use crate::value::Value;
 
 /// `array_in`, `array_out`, `array_recv` and `array_send`.
 const ARRAY_FUNCTION_OIDS: [u32; 4] = [750, 751, 2400, 2401];

@@ -1,13 +1,14 @@
 //! `pg_enum`, and the rows that enums and domains have in `pg_type` and `pg_constraint`.
 
+use tenure_sql_core::environment::NoEnvironment;
+use tenure_sql_core::types::{Domain, Type, UserType};
+use tenure_sql_core::value::Value;
+
 use super::RowKey;
 use super::types::{get_collation_oid, read_storage_property, read_type};
 use crate::catalog::definitions::encode_node_tree;
 use crate::catalog::objects::{Catalog, FIRST_TYPE_MEMBER_OID};
-use crate::environment::NoEnvironment;
 use crate::schema::definition::Expression;
-use crate::types::{Domain, Type, UserType};
-use crate::value::Value;
 
 /// `enum_in`, `enum_out`, `enum_recv` and `enum_send`.
 const ENUM_FUNCTION_OIDS: [u32; 4] = [3506, 3507, 3532, 3533];

@@ -1,19 +1,19 @@
 //! The migrations that change one definition. Each does nothing if that is current, or no longer exists.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::search_path::PUBLIC_SCHEMA;
 
 use crate::bound_source::{BoundSource, find_current_condition};
 use crate::ddl::mistranslations::lacks_ascii_rules;
 use crate::ddl::script::Script;
 use crate::ddl::sequence::alter_sequence;
 use crate::ddl::trigger::{replace_stub, store_action, translate_stored_source};
-use crate::procedural::trigger::TriggerStub;
-use crate::quoting::quote_name;
+use crate::routines::trigger::TriggerStub;
 use crate::schema::definition::{Parser, TriggerDefinition, ViewDefinition};
 use crate::schema::{
     Namespace, ObjectKind, Schema, StoredSequence, join_table_schema, split_stored_name,
 };
-use crate::search_path::PUBLIC_SCHEMA;
 
 /// Returns the stored names of the sequences from before cluster version 5 that are no column's default.
 pub(crate) fn list_counterless_sequences(schema: Schema<'_>) -> Result<Vec<String>, SqlError> {

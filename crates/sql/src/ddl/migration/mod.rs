@@ -8,12 +8,12 @@ mod ranges;
 mod zone_checks;
 
 use tenure_protocol::{ClusterVersion, SqlError};
+use tenure_sql_core::quoting::{quote_string, unquote_text};
 
 pub(crate) use self::definitions::list_counterless_sequences;
 use self::ranges::{RowRanges, create_migration_error};
 use self::zone_checks::ZoneCheckMigration;
 use super::script::{SCHEMA_EDIT_PREFIX, Script};
-use crate::quoting::{quote_string, unquote_text};
 use crate::schema::definition::Parser;
 use crate::schema::{Migration, Schema};
 

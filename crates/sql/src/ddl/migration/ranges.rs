@@ -1,8 +1,8 @@
 //! Divides the rows of a table into consecutive ranges, in the order in which it stores them.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::quoting::quote_name;
 
-use crate::quoting::quote_name;
 use crate::schema::Schema;
 use crate::schema::definition::TableDefinition;
 

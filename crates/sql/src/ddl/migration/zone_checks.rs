@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::datetime::{accept_earlier_offsets, has_unmarked_zone_call, mark_zone_calls};
 
 use super::ranges::create_migration_error;
-use crate::datetime::{accept_earlier_offsets, has_unmarked_zone_call, mark_zone_calls};
 use crate::ddl::script::Script;
 use crate::schema::definition::{ConstraintKind, TableDefinition};
 use crate::schema::{Namespace, Schema};

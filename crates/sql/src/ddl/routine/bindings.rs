@@ -1,20 +1,20 @@
 //! Makes a schema change fail if it would give a name in a routine another object.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::quote_string;
+use tenure_sql_core::routines::calls::BINDING_FUNCTION;
+use tenure_sql_core::token_stream::TokenCursor;
 
 use super::encode_definition;
-use crate::cursor::Cursor;
 use crate::ddl::script::Script;
-use crate::lexer::Lexer;
-use crate::procedural::BindingCheck;
-use crate::procedural::calls::BINDING_FUNCTION;
-use crate::quoting::quote_string;
+use crate::routines::BindingCheck;
 use crate::schema::Namespace;
 
 /// Returns the lowercase text that a routine must contain for `sql` to affect its names, or `None` if that is impossible.
 /// Without this filter, restoring a dump would translate every routine for each statement.
 fn find_required_text(sql: &str) -> Option<String> {
-    let mut cursor = Cursor::new(sql);
+    let mut cursor = TokenCursor::new(sql);
     let is_creation = cursor.accept("CREATE");
     if !is_creation && !cursor.accept_any(&["ALTER", "DROP"]) {
         return None;
@@ -47,7 +47,7 @@ fn find_required_text(sql: &str) -> Option<String> {
 
 /// Returns the lowercase name of the table to which `sql` may add a column.
 fn find_extended_table(sql: &str) -> Option<String> {
-    let mut cursor = Cursor::new(sql);
+    let mut cursor = TokenCursor::new(sql);
     cursor.expect("ALTER TABLE").ok()?;
     cursor.accept("IF EXISTS");
     cursor.accept("ONLY");
@@ -87,7 +87,7 @@ pub(in crate::ddl) fn add_binding_check(
                 && (extended_table.as_ref())
                     .is_some_and(|it| definition.body.to_ascii_lowercase().contains(it))
             {
-                new_definition.spell_out_names(true, script.schema)?;
+                new_definition.expand_names(true, script.schema)?;
             }
             if new_definition != *definition {
                 let json = encode_definition(&new_definition);
@@ -101,8 +101,8 @@ pub(in crate::ddl) fn add_binding_check(
         }
     }
     if !routines.is_empty() {
-        let is_restricted_drop =
-            Cursor::new(sql).is_at("DROP") && !Lexer::new(sql).any(|it| it.matches_text("CASCADE"));
+        let is_restricted_drop = TokenCursor::new(sql).is_at("DROP")
+            && !Lexer::new(sql).any(|it| it.matches_text("CASCADE"));
         let check = serde_json::json!(BindingCheck {
             is_restricted_drop,
             routines

@@ -4,6 +4,11 @@ use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::routines::calls::{iter_routine_ids, render_routine_id};
+use tenure_sql_core::types::{Domain, UserType};
 
 use super::syntax::RoutineName;
 use super::{ROUTINE_KINDS, check_standard_bodies, format_temp_view_name};
@@ -12,17 +17,10 @@ use crate::ddl::drop::{accept_cascade, add_dependent_views, drop_object};
 use crate::ddl::script::Script;
 use crate::ddl::table::TableEditor;
 use crate::ddl::types::remove_domain_calls;
-use crate::errors::create_unsupported_error;
-use crate::lexer::Lexer;
-use crate::procedural::calls::iter_routine_ids;
-use crate::procedural::calls::render_routine_id;
-use crate::procedural::{RoutineDefinition, StoredRoutine};
-use crate::quoting::unquote_text;
-use crate::schema::definition::Parser;
-use crate::schema::definition::{ConstraintKind, Expression, TriggerDefinition};
+use crate::routines::{RoutineDefinition, StoredRoutine};
+use crate::schema::definition::{ConstraintKind, Expression, Parser, TriggerDefinition};
 use crate::schema::stored_catalog::ROW_TYPE_OFFSET;
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
-use crate::types::{Domain, UserType};
 
 fn describe_routine(definition: &RoutineDefinition) -> String {
     format!(

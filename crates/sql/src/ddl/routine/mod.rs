@@ -8,6 +8,12 @@ mod syntax;
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{decode_string, quote_string, unquote_text};
+use tenure_sql_core::routines::calls::{CHECK_FUNCTION, render_routine_id};
+use tenure_sql_core::search_path::PUBLIC_SCHEMA;
+use tenure_sql_core::types::Type;
 
 pub(super) use self::bindings::add_binding_check;
 pub(super) use self::drop::{
@@ -22,20 +28,14 @@ use super::script::Script;
 use super::trigger::rename_condition_calls;
 use crate::bound_source::qualify_routine;
 use crate::compile::compile_table_expression;
-use crate::errors::create_unsupported_error;
-use crate::lexer::Lexer;
-use crate::procedural::calls::{CHECK_FUNCTION, render_routine_id};
-use crate::procedural::definition::{FIRST_TEMP_ROUTINE_OID, create_time_literal_error};
-use crate::procedural::lookup::TEMP_ROUTINE_PREFIX;
-use crate::procedural::trigger::STUB_PREFIX;
-use crate::procedural::{
+use crate::routines::definition::{FIRST_TEMP_ROUTINE_OID, create_time_literal_error};
+use crate::routines::lookup::TEMP_ROUTINE_PREFIX;
+use crate::routines::trigger::STUB_PREFIX;
+use crate::routines::{
     Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, StoredRoutine,
 };
-use crate::quoting::{decode_string, quote_string, unquote_text};
 use crate::schema::definition::{Marker, Parser, Placeholder};
 use crate::schema::{Namespace, Schema, StoredObject, split_stored_name};
-use crate::search_path::PUBLIC_SCHEMA;
-use crate::types::Type;
 
 pub(super) const ROUTINE_KINDS: [&str; 3] = ["FUNCTION", "PROCEDURE", "ROUTINE"];
 

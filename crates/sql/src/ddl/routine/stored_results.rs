@@ -5,14 +5,14 @@
 use std::collections::HashSet;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::builtins::Volatility;
+use tenure_sql_core::errors::render_unsupported_error;
+use tenure_sql_core::quoting::{quote_name, quote_string};
+use tenure_sql_core::routines::calls::{get_call_function, iter_routine_ids};
 
 use crate::ddl::names::qualify_name;
 use crate::ddl::script::Script;
-use crate::errors::render_unsupported_error;
-use crate::procedural::RoutineDefinition;
-use crate::procedural::calls::{get_call_function, iter_routine_ids};
-use crate::quoting::{quote_name, quote_string};
-use crate::routines::Volatility;
+use crate::routines::RoutineDefinition;
 use crate::schema::{ObjectKind, Schema};
 
 /// Follows the edit that stores `definition`, which has `oid` if it replaces a routine.

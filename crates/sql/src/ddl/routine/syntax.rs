@@ -3,20 +3,20 @@
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::builtins::{Volatility, has_function, is_postgres_function};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::{Identifier, join_path};
+use tenure_sql_core::lexer::Token;
+use tenure_sql_core::quoting::{decode_string, format_name};
+use tenure_sql_core::search_path::SEARCH_PATH_PARAMETER;
+use tenure_sql_core::settings::{get_canonical_name, normalize_value};
+use tenure_sql_core::types::UNNAMED_TYPE_PREFIX;
 
 use super::create_definition_error;
-use crate::errors::create_unsupported_error;
-use crate::identifier::{Identifier, join_path};
-use crate::lexer::Token;
-use crate::procedural::nested::check_text_size;
-use crate::procedural::{Language, Parameter, ParameterMode, RoutineDefinition, StoredRoutine};
-use crate::quoting::{decode_string, format_name};
-use crate::routines::{Volatility, has_function, is_postgres_function};
+use crate::routines::nested::check_text_size;
+use crate::routines::{Language, Parameter, ParameterMode, RoutineDefinition, StoredRoutine};
 use crate::schema::Schema;
 use crate::schema::definition::Parser;
-use crate::search_path::SEARCH_PATH_PARAMETER;
-use crate::settings::{get_canonical_name, normalize_value};
-use crate::types::UNNAMED_TYPE_PREFIX;
 
 /// The gateway or the request holds these, so a routine cannot change them.
 const REQUEST_PARAMETERS: [&str; 7] = [

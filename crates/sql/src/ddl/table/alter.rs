@@ -3,6 +3,11 @@
 use std::collections::HashSet;
 
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
+use tenure_sql_core::errors::{abbreviate_text, create_unsupported_error};
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::lexer::{Lexer, Token};
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::types::Type;
 
 use super::TableEditor;
 use super::constraints::create_missing_constraint_error;
@@ -15,17 +20,12 @@ use crate::ddl::names::{find_object, skip_owner};
 use crate::ddl::script::Script;
 use crate::ddl::sequence::rename_sequence;
 use crate::ddl::take_change;
-use crate::errors::{abbreviate_text, create_unsupported_error};
-use crate::identifier::Identifier;
-use crate::lexer::{Lexer, Token};
-use crate::quoting::unquote_text;
 use crate::schema::definition::{
     ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, KeyKind, Parser,
     SequenceOptions, TypeName, UNTYPED_COLUMN_OPTION,
 };
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{Namespace, ObjectKind};
-use crate::types::Type;
 
 /// Exists while a statement replaces all columns, since SQLite needs at least one.
 const PLACEHOLDER_COLUMN_NAME: &str = "tenure_placeholder";

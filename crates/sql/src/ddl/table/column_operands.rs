@@ -1,12 +1,12 @@
 //! Replaces the references to a column in the source of a check, an index or a generated column.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::functions::WHOLE_ROW_FUNCTION;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{quote_name, unquote_text};
 
 use crate::compile::compile_in_scope;
-use crate::errors::create_unsupported_error;
-use crate::functions::WHOLE_ROW_FUNCTION;
-use crate::lexer::Lexer;
-use crate::quoting::{quote_name, unquote_text};
 use crate::resolve::RoutineScope;
 use crate::schema::definition::Expression;
 use crate::schema::{Relation, Schema};

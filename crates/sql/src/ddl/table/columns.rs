@@ -1,16 +1,16 @@
 //! Adds columns, and changes their defaults and nullability.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::builtins::Volatility;
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::types::Type;
+use tenure_sql_core::violation_messages::format_existing_violation;
 
 use super::TableEditor;
 use crate::ddl::expressions::{SourceKind, translate_default_source, translate_immutable_source};
 use crate::ddl::names::check_column_name;
 use crate::ddl::types::translate_domain_default;
-use crate::quoting::quote_name;
-use crate::routines::Volatility;
 use crate::schema::definition::{ColumnDefinition, Expression, Identity};
-use crate::types::Type;
-use crate::violations::format_existing_violation;
 
 impl TableEditor<'_, '_> {
     pub(super) fn add_columns(&mut self, columns: Vec<ColumnDefinition>) -> Result<(), SqlError> {
@@ -185,7 +185,7 @@ impl TableEditor<'_, '_> {
     }
 
     pub(super) fn describe_null_violation(&self, column_name: &str) -> String {
-        format_existing_violation(&self.object, column_name)
+        format_existing_violation(self.object.namespace, &self.object.name, column_name)
     }
 
     pub(super) fn drop_not_null(&mut self, index: usize) -> Result<(), SqlError> {

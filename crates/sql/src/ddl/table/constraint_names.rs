@@ -3,13 +3,13 @@
 use std::collections::HashSet;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::identifier::Identifier;
 
 use super::TableEditor;
 use super::constraints::create_missing_constraint_error;
 use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::names::{NewName, is_name_taken};
 use crate::ddl::script::RELOAD_CONSTRAINT_NAME;
-use crate::identifier::Identifier;
 use crate::schema::definition::{Expression, IndexKey, KeyOperand, Parser};
 use crate::schema::join_table_schema;
 use crate::schema::stored_catalog::EntryKind;

@@ -4,6 +4,10 @@ use std::collections::HashSet;
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::{Identifier, LookupName};
+use tenure_sql_core::types::Type;
+use tenure_sql_core::violation_messages::format_existing_violation;
 
 use super::TableEditor;
 use super::constraint_names::get_key_label;
@@ -11,15 +15,11 @@ use crate::catalog::find_operator_class;
 use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::expressions::{SourceKind, translate_immutable_source, translate_source};
 use crate::ddl::names::create_missing_error;
-use crate::errors::create_unsupported_error;
-use crate::identifier::{Identifier, LookupName};
 use crate::schema::definition::{
     Constraint, ConstraintKind, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand, generate_names,
 };
 use crate::schema::matches_name;
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
-use crate::types::Type;
-use crate::violations::format_existing_violation;
 
 /// Choosing their names takes quadratic time, and the catalog has OIDs for about this many.
 const MAX_CONSTRAINT_COUNT: usize = 1000;
@@ -223,7 +223,8 @@ impl TableEditor<'_, '_> {
                 SqlState::FOREIGN_KEY_VIOLATION,
             ),
         };
-        let message = format_existing_violation(&self.object, &constraint.name);
+        let message =
+            format_existing_violation(self.object.namespace, &self.object.name, &constraint.name);
         self.validate_rows(&violation, state, &message);
     }
 

@@ -3,6 +3,9 @@
 use std::mem;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::builtins::render_conversion;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::Identifier;
 
 use super::TableEditor;
 use crate::ddl::expressions::{SourceKind, translate_named_query};
@@ -10,10 +13,7 @@ use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::script::Script;
 use crate::ddl::take_change;
 use crate::ddl::types::check_row_type_name;
-use crate::errors::create_unsupported_error;
-use crate::identifier::Identifier;
 use crate::parse::parse_query;
-use crate::routines::render_conversion;
 use crate::schema::RelationKind;
 use crate::schema::definition::{ColumnDefinition, Parser, TableDefinition, TypeName, join_items};
 

@@ -1,14 +1,14 @@
 //! The views whose translation relied on a constraint that is being dropped.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::lexer::Lexer;
 
 use super::TableEditor;
 use crate::compile::compile_stored_query;
 use crate::ddl::dependencies::{create_dependency_error, list_dependents};
 use crate::ddl::drop::{add_dependent_views, drop_object};
-use crate::errors::create_unsupported_error;
 use crate::generate::OMITTED_NULL_ORDER;
-use crate::lexer::Lexer;
 use crate::schema::definition::ViewDefinition;
 use crate::schema::{ObjectKind, SchemaCache};
 

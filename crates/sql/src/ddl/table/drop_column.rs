@@ -1,6 +1,7 @@
 //! `DROP COLUMN`, and what depends on a column.
 
 use tenure_protocol::{ClusterVersion, SqlError};
+use tenure_sql_core::quoting::quote_name;
 
 use super::TableEditor;
 use crate::ddl::dependencies::{create_dependency_error, find_column_use, list_dependents};
@@ -8,7 +9,6 @@ use crate::ddl::drop::{add_dependent_views, drop_object};
 use crate::ddl::outline::ColumnUse;
 use crate::ddl::routine::{check_no_stored_row, check_standard_bodies};
 use crate::ddl::whole_rows::{reads_only_in_whole_rows, update_view_rows};
-use crate::quoting::quote_name;
 use crate::schema::{ObjectKind, StoredObject};
 
 impl TableEditor<'_, '_> {

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::types::Type;
 
 use super::{Definitions, TableEditor};
 use crate::ddl::dependencies::{create_dependency_error, describe_constraint};
 use crate::ddl::names::{create_kind_error, create_missing_error, qualify_name};
-use crate::errors::create_unsupported_error;
-use crate::identifier::Identifier;
-use crate::quoting::quote_name;
 use crate::schema::definition::{Constraint, ConstraintKind, ForeignKey};
 use crate::schema::{Column, ObjectKind, Relation, RelationKind, UniqueKey, matches_name};
-use crate::types::Type;
 
 impl TableEditor<'_, '_> {
     /// Gives `key` the stored names of its columns, of its parent and of the parent's columns.

@@ -1,9 +1,9 @@
 //! Decides which column is the rowid, and whether its values are generated.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
 
 use super::TableEditor;
-use crate::errors::create_unsupported_error;
 use crate::schema::definition::{
     Constraint, ConstraintKind, Identity, IndexKey, Key, KeyKind, PROVISIONAL_KEY_NAME, Sequence,
     TypeName,

@@ -1,11 +1,11 @@
 //! Adds a column, or changes the default of an added one, without copying the table.
 
 use tenure_protocol::{ClusterVersion, SqlState};
+use tenure_sql_core::errors::render_error;
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::routines::calls::iter_routine_ids;
 
 use super::TableEditor;
-use crate::errors::render_error;
-use crate::procedural::calls::iter_routine_ids;
-use crate::quoting::quote_name;
 use crate::schema::Namespace;
 use crate::schema::definition::MissingValue;
 

@@ -13,12 +13,10 @@ mod dependent_queries;
 mod drop_column;
 mod foreign_keys;
 mod identity;
-mod legacy_keys;
-mod linked_forms;
 mod missing_values;
 mod rebuild;
 mod rename;
-mod retype;
+pub(crate) mod retype;
 mod retyped_default;
 mod rowids;
 mod sequence;
@@ -27,6 +25,9 @@ mod user_types;
 use std::collections::HashMap;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::render_error;
+use tenure_sql_core::identifier::LookupName;
+use tenure_sql_core::sequence_calls::iter_counter_names;
 
 pub(super) use self::alter::alter_table;
 pub(super) use self::create::{create_table, create_virtual_table};
@@ -39,33 +40,30 @@ use super::reference_graph::ReferenceGraph;
 use super::script::Script;
 use super::trigger::refresh_triggers;
 use super::whole_rows::update_whole_rows;
-use crate::errors::render_error;
-use crate::identifier::LookupName;
 use crate::schema::definition::{
     ColumnDefinition, Constraint, Expression, IndexDefinition, QualifiedName, Sequence,
     TableDefinition,
 };
 use crate::schema::{Namespace, ObjectKind, Relation, StoredObject, matches_name};
-use crate::sequence_calls::iter_counter_names;
 
 #[derive(Clone)]
-struct Definitions {
-    table: TableDefinition,
-    indexes: Vec<IndexDefinition>,
+pub(crate) struct Definitions {
+    pub(crate) table: TableDefinition,
+    pub(crate) indexes: Vec<IndexDefinition>,
     /// The other tables that had a foreign key to this one when the editor was opened.
     children: Vec<TableDefinition>,
 }
 
-pub(super) struct TableEditor<'a, 'schema> {
-    script: &'a mut Script<'schema>,
-    object: StoredObject,
-    current: Definitions,
+pub(crate) struct TableEditor<'a, 'schema> {
+    pub(crate) script: &'a mut Script<'schema>,
+    pub(crate) object: StoredObject,
+    pub(crate) current: Definitions,
     /// What SQLite has after the script so far. `None` until the table is created.
     stored: Option<Definitions>,
     /// The table before the statement, unless that creates it.
-    initial_relation: Option<Relation>,
+    pub(crate) initial_relation: Option<Relation>,
     /// The value of each added or converted column, as an expression over a stored row.
-    column_values: HashMap<String, String>,
+    pub(crate) column_values: HashMap<String, String>,
     needs_rebuild: bool,
     has_dropped_not_null: bool,
     /// The value at which a sequence must continue, by the name of its column.
@@ -75,7 +73,7 @@ pub(super) struct TableEditor<'a, 'schema> {
     /// The names of the keys, indexes and sequence that the table had when the editor was opened.
     initial_key_names: Vec<String>,
     /// The queries that fail if a row violates a new constraint.
-    validations: Vec<String>,
+    pub(crate) validations: Vec<String>,
 }
 
 impl<'a, 'schema> TableEditor<'a, 'schema> {
@@ -262,7 +260,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
         Ok(())
     }
 
-    fn get_qualified_name(&self) -> String {
+    pub(crate) fn get_qualified_name(&self) -> String {
         qualify_name(self.get_namespace(), &self.object.name)
     }
 
@@ -274,7 +272,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
         (self.script.schema.get_source()).record_work(ENTRY_COST * entry_count)
     }
 
-    fn build_relation(&self) -> Relation {
+    pub(crate) fn build_relation(&self) -> Relation {
         Relation::from_table(
             self.get_namespace(),
             &self.current.table,

@@ -1,16 +1,16 @@
 //! Copies a table's rows into a new definition, without running a trigger or a foreign key action.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::render_error;
+use tenure_sql_core::quoting::{quote_name, quote_string};
+use tenure_sql_core::violation_messages::REBUILT_TABLE_SUFFIX;
 
 use super::{Definitions, TableEditor};
 use crate::ddl::dependencies::list_own_triggers;
 use crate::ddl::names::{get_qualifier, qualify_name};
-use crate::errors::render_error;
-use crate::quoting::{quote_name, quote_string};
 use crate::schema::StoredObject;
 use crate::schema::definition::{TableDefinition, join_items};
 use crate::tree::ROWID_NAMES;
-use crate::violations::REBUILT_TABLE_SUFFIX;
 
 impl TableEditor<'_, '_> {
     /// Leaves the table without its separate indexes.

@@ -1,6 +1,8 @@
 //! Renames a table or a column. SQLite updates every definition, except the sources in its markers.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::quoting::{format_name, quote_name};
 
 use super::TableEditor;
 use super::column_operands::replace_operand;
@@ -12,8 +14,6 @@ use crate::ddl::script::Script;
 use crate::ddl::trigger::{record_rename, refresh_triggers, replace_conflicting_aliases};
 use crate::ddl::types::check_row_type_name;
 use crate::ddl::whole_rows::update_whole_rows;
-use crate::identifier::Identifier;
-use crate::quoting::{format_name, quote_name};
 use crate::schema::definition::{Expression, TableDefinition, ViewDefinition};
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{Namespace, ObjectKind, Relation, StoredObject, UsedColumn, join_table_schema};

@@ -3,24 +3,23 @@
 use std::mem;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::builtins::{CastContext, find_cast, render_conversion};
+use tenure_sql_core::errors::{create_unsupported_error, render_error};
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::quoting::{format_name, quote_name, quote_string};
+use tenure_sql_core::types::Type;
 
 use super::TableEditor;
 use super::column_operands::replace_operand;
 use super::retyped_default::retype_default;
 use crate::compile::compile_in_scope;
 use crate::ddl::expressions::{SourceKind, translate_source};
-use crate::errors::{create_unsupported_error, render_error};
-use crate::identifier::Identifier;
-use crate::quoting::{format_name, quote_name, quote_string};
-use crate::resolve::RoutineScope;
-use crate::routines::{CastContext, find_cast, render_conversion};
-
 use crate::ddl::routine::check_no_stored_row;
+use crate::resolve::RoutineScope;
 use crate::schema::definition::{ConstraintKind, Expression, Identity, TypeName, has_operand};
 use crate::schema::{ObjectKind, Relation, Schema, truncate_name};
-use crate::types::Type;
 
-pub(super) struct TypeChange {
+pub(crate) struct TypeChange {
     pub column_name: Identifier,
     pub type_name: TypeName,
     pub collation: Option<String>,
@@ -40,7 +39,8 @@ impl TableEditor<'_, '_> {
                     .type_name
                     .resolve_type()
                     .is_ok_and(|it| it.without_modifier() == origin.data_type)
-                && self.script.schema.find_forms(origin)? != crate::functions::Forms::Stored
+                && self.script.schema.find_forms(origin)?
+                    != tenure_sql_core::functions::Forms::Stored
             {
                 self.convert_linked_forms(index, &names)?;
             }
@@ -62,7 +62,7 @@ impl TableEditor<'_, '_> {
     }
 
     /// Returns the column's index.
-    pub(super) fn change_type(
+    pub(crate) fn change_type(
         &mut self,
         change: TypeChange,
         old_relation: &Relation,
@@ -172,7 +172,7 @@ impl TableEditor<'_, '_> {
     }
 
     /// Translates again each expression of the table that was typed with the column's old type.
-    pub(super) fn translate_dependents(
+    pub(crate) fn translate_dependents(
         &mut self,
         index: usize,
         old_relation: &Relation,

@@ -1,15 +1,15 @@
 //! Keeps the meaning of a column's default through a change of its type.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::builtins::{CastContext, find_cast, render_conversion};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::types::Type;
 
 use crate::compile::compile_in_scope;
-use crate::errors::create_unsupported_error;
-use crate::lexer::Lexer;
 use crate::resolve::RoutineScope;
-use crate::routines::{CastContext, find_cast, render_conversion};
 use crate::schema::Schema;
 use crate::schema::definition::{Expression, encode_type};
-use crate::types::Type;
 
 /// Leaves `default` with a source to translate for `new_type`, or without one and with its final text.
 pub(super) fn retype_default(

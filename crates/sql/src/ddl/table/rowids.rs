@@ -1,13 +1,12 @@
 //! Keeps a rebuild from changing the rowids that a full-text index refers to.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::unquote_text;
 
 use super::TableEditor;
 use crate::ddl::dependencies::list_dependents;
-use crate::lexer::Lexer;
-use crate::portable::find_content_table;
-use crate::quoting::unquote_text;
-use crate::schema::{ObjectKind, StoredObject};
+use crate::schema::{ObjectKind, StoredObject, find_content_table};
 use crate::tree::ROWID_NAMES;
 
 impl TableEditor<'_, '_> {

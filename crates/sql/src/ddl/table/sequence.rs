@@ -1,17 +1,17 @@
 //! The sequences that a table's columns own.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::quoting::quote_string;
+use tenure_sql_core::types::Type;
 
 use super::TableEditor;
 use super::retype::is_widening;
-use crate::errors::create_unsupported_error;
-use crate::quoting::quote_string;
 use crate::schema::definition::{
     Expression, Identity, Parser, Placeholder, Sequence, SequenceOptions, generate_names,
 };
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{Namespace, join_table_schema};
-use crate::types::Type;
 
 impl TableEditor<'_, '_> {
     /// Applies `OWNED BY`.

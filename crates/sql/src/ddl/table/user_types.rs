@@ -2,13 +2,13 @@
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::types::{Domain, UserType};
+use tenure_sql_core::violation_messages::format_existing_violation;
 
 use super::TableEditor;
 use crate::ddl::expressions::SourceKind;
 use crate::ddl::types::{describe_domain, render_violation_test};
 use crate::schema::definition::{ColumnDefinition, ColumnDomain, ConstraintKind, Expression};
-use crate::types::{Domain, UserType};
-use crate::violations::format_existing_violation;
 
 /// Each column has a copy of its domain's checks and default.
 const MAX_DOMAIN_COPIES_SIZE: usize = 16 << 20;
@@ -130,8 +130,11 @@ impl TableEditor<'_, '_> {
                 check: Some(render_violation_test(check)),
                 ..copy.clone()
             };
-            let message =
-                format_existing_violation(&self.object, check.map_or(&column_name, |it| &it.name));
+            let message = format_existing_violation(
+                self.object.namespace,
+                &self.object.name,
+                check.map_or(&column_name, |it| &it.name),
+            );
             self.validate_rows(
                 &test.render_check(&column_name).unwrap_or_default(),
                 error.state,

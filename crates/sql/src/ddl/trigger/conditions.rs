@@ -1,12 +1,12 @@
 //! Keeps the source of a trigger's `WHEN` condition, which the catalog shows, up to date.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::routines::calls::render_routine_id;
 
 use crate::bound_source::{BoundSource, find_current_condition};
 use crate::ddl::drop::drop_object;
 use crate::ddl::script::Script;
-use crate::procedural::calls::render_routine_id;
-use crate::procedural::trigger::TriggerStub;
+use crate::routines::trigger::TriggerStub;
 use crate::schema::{Relation, StoredObject};
 
 /// Keeps the OID and the comment of `trigger`.

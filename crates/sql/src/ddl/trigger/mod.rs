@@ -7,21 +7,20 @@ mod source;
 mod temp;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::quoting::quote_name;
 
 pub(super) use self::conditions::{edit_condition_source, rename_condition_calls, replace_stub};
 pub(super) use self::refresh::{refresh_inserting_triggers, refresh_triggers, store_action};
 pub(super) use self::rename::{record_rename, replace_conflicting_aliases};
 pub(super) use self::source::{find_source_error, translate_stored_source};
-
 pub(crate) use self::temp::check_temp_triggers;
 use self::temp::find_table_rowid;
 use super::names::{NewName, create_missing_error, get_relation, qualify_name};
 use super::script::Script;
 use crate::compile::{TriggerSql, compile_trigger_condition, compile_trigger_statement};
-use crate::errors::create_unsupported_error;
-use crate::identifier::Identifier;
 use crate::parse::{parse_data_statement, parse_expression};
-use crate::quoting::quote_name;
 use crate::resolve::RoutineScope;
 use crate::schema::definition::{Parser, Rename, TriggerDefinition, join_names};
 use crate::schema::{Namespace, Relation, Schema};
@@ -155,7 +154,7 @@ fn translate_action(
     }
     append("BEGIN", TriggerSql::default(), "\n");
     if let Some(error) = error {
-        let call = crate::errors::render_error(error.state, &error.message);
+        let call = tenure_sql_core::errors::render_error(error.state, &error.message);
         append(&format!("  SELECT {call}"), TriggerSql::default(), ";\n");
     }
     for statement in statements {

@@ -4,15 +4,15 @@
 //! is generated again from the source. If that is impossible, a change that it may rely on is refused.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::functions::WHOLE_ROW_FUNCTION;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{quote_name, quote_string};
 
 use super::source::{has_star, translate_stored_source};
 use crate::ddl::dependencies::list_dependents;
 use crate::ddl::script::Script;
 use crate::ddl::table::add_null_orders;
-use crate::functions::WHOLE_ROW_FUNCTION;
-use crate::lexer::Lexer;
-use crate::procedural::trigger::TriggerStub;
-use crate::quoting::{quote_name, quote_string};
+use crate::routines::trigger::TriggerStub;
 use crate::schema::definition::{MARKER_PREFIX, TriggerDefinition};
 use crate::schema::{Column, ObjectKind, Relation, StoredObject, may_have_star};
 

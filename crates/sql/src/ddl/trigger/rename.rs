@@ -1,15 +1,15 @@
 //! What a rename changes in triggers and legacy views, besides the names that SQLite replaces.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::functions::WHOLE_ROW_FUNCTION;
+use tenure_sql_core::quoting::quote_name;
 
 use super::refresh::{create_dependency_error, retranslate_trigger};
 use super::source::has_star;
 use crate::ddl::dependencies::list_dependents;
 use crate::ddl::outline::Outline;
 use crate::ddl::script::Script;
-use crate::errors::create_unsupported_error;
-use crate::functions::WHOLE_ROW_FUNCTION;
-use crate::quoting::quote_name;
 use crate::schema::definition::TriggerDefinition;
 use crate::schema::{ObjectKind, Relation, StoredObject};
 

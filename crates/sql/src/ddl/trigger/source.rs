@@ -1,14 +1,14 @@
 //! Translates the stored source of a trigger so that each name denotes what it did at `CREATE TRIGGER`.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::is_source_error;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{quote_name, unquote_text};
 
 use super::translate_action;
 use crate::compile::TriggerSql;
 use crate::ddl::dependencies::find_trigger_namespace;
 use crate::ddl::names::get_relation;
-use crate::errors::is_source_error;
-use crate::lexer::Lexer;
-use crate::quoting::{quote_name, unquote_text};
 use crate::resolve::RoutineScope;
 use crate::schema::definition::{QualifiedName, Rename, TriggerDefinition};
 use crate::schema::{Namespace, Relation, Schema, SchemaCache, StoredObject};

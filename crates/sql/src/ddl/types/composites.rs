@@ -1,15 +1,15 @@
 //! The attributes of a composite type.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::types::{Field, TypeBody, UserType};
 
 use super::drop::{Dependents, refuse_if_used_by_other_session};
 use crate::ddl::drop::accept_cascade;
 use crate::ddl::names::create_missing_error;
 use crate::ddl::routine::check_no_stored_result;
 use crate::ddl::script::Script;
-use crate::errors::create_unsupported_error;
 use crate::schema::definition::Parser;
-use crate::types::{Field, TypeBody, UserType};
 
 /// Consumes what follows the opening parenthesis.
 pub(super) fn take_fields(parser: &mut Parser<'_>) -> Result<TypeBody, SqlError> {

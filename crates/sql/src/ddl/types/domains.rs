@@ -3,6 +3,11 @@
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::{create_unsupported_error, render_error};
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::types::{
+    DOMAIN_VALUE_NAME, Domain, DomainCheck, Type, TypeBody, UserType, format_bound_qualifier,
+};
 
 use super::drop::{Dependents, drop_with_dependents, refuse_if_used_by_other_session};
 use super::{add_type, store_definition, take_new_name};
@@ -13,16 +18,11 @@ use crate::ddl::expressions::{SourceKind, translate_default_source};
 use crate::ddl::names::create_missing_error;
 use crate::ddl::script::Script;
 use crate::ddl::table::TableEditor;
-use crate::errors::{create_unsupported_error, render_error};
-use crate::quoting::quote_name;
 use crate::schema::definition::{
     ColumnDomain, Expression, Parser, TriggerDefinition, ViewDefinition, generate_names,
 };
 use crate::schema::{
     Column, Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject, split_stored_name,
-};
-use crate::types::{
-    DOMAIN_VALUE_NAME, Domain, DomainCheck, Type, TypeBody, UserType, format_bound_qualifier,
 };
 
 pub(in crate::ddl) fn create_domain(

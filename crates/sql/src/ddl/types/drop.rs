@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::errors::{create_unsupported_error, render_error};
+use tenure_sql_core::types::{UserType, iter_used_types};
 
 use super::{find_type, get_type, take_path};
 use crate::ddl::dependencies::create_dependency_error;
@@ -12,10 +14,9 @@ use crate::ddl::routine::drop_routines_where;
 use crate::ddl::script::Script;
 use crate::ddl::table::TableEditor;
 use crate::ddl::whole_rows::remove_row_headers;
-use crate::errors::{create_unsupported_error, render_error};
 use crate::schema::definition::{Parser, QualifiedName};
+use crate::schema::stored_catalog::EntryKey;
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
-use crate::types::{UserType, iter_used_types};
 
 const OTHER_SESSION_OBJECT: &str = "a temp object of another session";
 
@@ -187,7 +188,10 @@ pub(in crate::ddl) fn drop_with_dependents(
             );
             fail_if_used_by_other_session(script, user_type.oid, &error);
         }
-        script.edit_catalog(Namespace::Main, user_type.get_entry_key().render_deletion());
+        script.edit_catalog(
+            Namespace::Main,
+            EntryKey::for_type(&user_type).render_deletion(),
+        );
     }
     // The other statements may change only the temp database.
     script.change_schema_version()

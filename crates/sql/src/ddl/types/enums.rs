@@ -1,14 +1,14 @@
 //! The labels of an enum. A row stores a label's key, so neither a new label nor a rename changes any row.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::abbreviate_text;
+use tenure_sql_core::quoting::decode_string;
+use tenure_sql_core::types::{EnumLabel, TypeBody, UserType};
 
 use super::label_literals::rename_literals;
 use crate::ddl::script::Script;
-use crate::errors::abbreviate_text;
-use crate::quoting::decode_string;
 use crate::schema::MAX_NAME_LENGTH;
 use crate::schema::definition::Parser;
-use crate::types::{EnumLabel, TypeBody, UserType};
 
 /// A new key is this fraction of the gap away from its newer neighbor. Labels that are added one after another on
 /// the same side then fit about 160 times, and in the worst order 11 times.

@@ -1,6 +1,9 @@
 //! Renames an enum's label in the sources of definitions, which the catalog shows and `ALTER TABLE` translates again.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{decode_string, quote_string};
+use tenure_sql_core::types::{Type, TypeBody, UserType};
 
 use super::domains::create_value_relation;
 use super::store_definition;
@@ -8,13 +11,10 @@ use crate::bound_source::BoundSource;
 use crate::compile::{compile_in_scope, compile_stored_query, compile_trigger_condition};
 use crate::ddl::script::Script;
 use crate::ddl::trigger::{edit_condition_source, find_source_error, store_action};
-use crate::lexer::Lexer;
-use crate::quoting::{decode_string, quote_string};
 use crate::resolve::RoutineScope;
 use crate::schema::definition::TriggerDefinition;
 use crate::schema::stored_catalog::ParsedObject;
 use crate::schema::{Namespace, ObjectKind, Relation, Schema, StoredObject};
-use crate::types::{Type, TypeBody, UserType};
 
 struct LabelRename<'a> {
     schema: Schema<'a>,

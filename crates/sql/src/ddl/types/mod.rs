@@ -9,6 +9,9 @@ mod label_literals;
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::{create_type_error, create_unsupported_error};
+use tenure_sql_core::search_path::PUBLIC_SCHEMA;
+use tenure_sql_core::types::{TypeBody, UserType};
 
 pub(super) use self::domains::{
     create_domain, describe_domain, remove_domain_calls, render_violation_test,
@@ -17,12 +20,9 @@ pub(crate) use self::domains::{create_value_relation, translate_domain_default};
 pub(super) use self::drop::{drop_types, drop_with_dependents};
 use super::names::skip_owner;
 use super::script::Script;
-use crate::errors::{create_type_error, create_unsupported_error};
 use crate::schema::definition::Parser;
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, Schema, join_stored_name, split_stored_name};
-use crate::search_path::PUBLIC_SCHEMA;
-use crate::types::{TypeBody, UserType};
 
 pub(super) fn create_type(
     parser: &mut Parser<'_>,
@@ -73,9 +73,7 @@ fn store_definition(script: &mut Script<'_>, user_type: &UserType) {
     let definition = serde_json::json!(user_type.body).to_string();
     script.edit_catalog(
         Namespace::Main,
-        user_type
-            .get_entry_key()
-            .render_definition_change(&definition),
+        EntryKey::for_type(user_type).render_definition_change(&definition),
     );
 }
 
@@ -214,7 +212,7 @@ pub(super) fn alter_type(
     check_name_available(script.schema, &new_name)?;
     script.edit_catalog(
         Namespace::Main,
-        user_type.get_entry_key().render_rename(&new_name),
+        EntryKey::for_type(&user_type).render_rename(&new_name),
     );
     Ok(())
 }

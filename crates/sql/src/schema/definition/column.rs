@@ -4,25 +4,25 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::{create_argument_error, create_unsupported_error};
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::lexer::{Kind, Token};
+use tenure_sql_core::quoting::{quote_name, quote_string, unquote_text};
+use tenure_sql_core::types::{Type, get_type_size};
 
 use super::missing_value::{MISSING_VALUE_NAME, MissingValue};
 use super::sequence::get_maximum;
 use super::type_name::{COLUMN_CLAUSE_KEYWORDS, decode_type, encode_type};
 use super::{ColumnDomain, Constraint, Expression, Marker, Parser, Sequence, TypeName};
-use crate::errors::{create_argument_error, create_unsupported_error};
-use crate::identifier::Identifier;
-use crate::lexer::{Kind, Token};
 use crate::parse::parse_expression;
-use crate::quoting::{quote_name, quote_string, unquote_text};
-use crate::types::{Type, get_type_size};
 
 /// The catalog shows this option for a table's column without a type, which PostgreSQL cannot express.
-pub(crate) const UNTYPED_COLUMN_OPTION: &str = "sqlite_untyped";
+pub const UNTYPED_COLUMN_OPTION: &str = "sqlite_untyped";
 /// Names the `CHECK` that admits only the stored form of a column's type.
 const TYPE_CHECK_NAME: &str = "tenure_type";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct ColumnDefinition {
+pub struct ColumnDefinition {
     pub name: String,
     /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
     pub ignores_case: bool,
@@ -50,7 +50,7 @@ pub(crate) struct ColumnDefinition {
 /// How the column that gets the next id was declared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(crate) enum Identity {
+pub enum Identity {
     /// SQLite's `INTEGER PRIMARY KEY`.
     Rowid,
     Serial,

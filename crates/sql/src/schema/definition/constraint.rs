@@ -4,32 +4,32 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::quoting::quote_name;
 
 use super::{
     ColumnDefinition, Expression, IndexKey, Marker, Parser, TypeName, join_items, join_names,
 };
-use crate::errors::create_unsupported_error;
-use crate::identifier::Identifier;
-use crate::quoting::quote_name;
 use crate::schema::{MAX_NAME_LENGTH, Namespace, split_stored_name};
 
 /// Names the primary key that a table gets together with an identity, until the client adds its own.
-pub(crate) const PROVISIONAL_KEY_NAME: &str = "tenure_provisional_key";
+pub const PROVISIONAL_KEY_NAME: &str = "tenure_provisional_key";
 const NO_ACTION: &str = "NO ACTION";
 const ACTIONS: [&str; 5] = [NO_ACTION, "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"];
 
 /// The catalog shows this storage option for a key with a collation of SQLite's, which PostgreSQL's syntax cannot express.
-pub(crate) const KEY_COLLATION_OPTION: &str = "sqlite_collation";
+pub const KEY_COLLATION_OPTION: &str = "sqlite_collation";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Constraint {
+pub struct Constraint {
     /// Empty until an unnamed constraint is given its default name.
     pub name: String,
     pub kind: ConstraintKind,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum ConstraintKind {
+pub enum ConstraintKind {
     Key(Key),
     Check {
         condition: Expression,
@@ -43,13 +43,13 @@ pub(crate) enum ConstraintKind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(crate) enum KeyKind {
+pub enum KeyKind {
     Primary,
     Unique,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Key {
+pub struct Key {
     pub kind: KeyKind,
     pub columns: Vec<IndexKey>,
     pub included_columns: Vec<Identifier>,
@@ -58,7 +58,7 @@ pub(crate) struct Key {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct ForeignKey {
+pub struct ForeignKey {
     pub columns: Vec<Identifier>,
     /// The schema that the client named. It is not stored.
     pub parent_namespace: Option<Namespace>,
@@ -194,7 +194,7 @@ impl fmt::Display for Constraint {
 }
 
 /// Yields the names that PostgreSQL tries for an unnamed constraint or index, in its order.
-pub(crate) fn generate_names<'a>(
+pub fn generate_names<'a>(
     table_name: &'a str,
     column_names: &[String],
     label: &'a str,

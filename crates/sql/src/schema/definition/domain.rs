@@ -2,14 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::TypeOid;
-
-use crate::lexer::Lexer;
-use crate::quoting::quote_name;
-use crate::types::{DOMAIN_VALUE_NAME, parse_bound_qualifier};
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::types::{DOMAIN_VALUE_NAME, parse_bound_qualifier};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ColumnDomain {
-    /// The result of [`format_bound_qualifier`](crate::types::format_bound_qualifier).
+pub struct ColumnDomain {
+    /// The result of [`format_bound_qualifier`](tenure_sql_core::types::format_bound_qualifier).
     pub qualifier: String,
     /// In SQLite's dialect. It fails if the value violates a constraint.
     pub check: Option<String>,

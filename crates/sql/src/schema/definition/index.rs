@@ -3,14 +3,14 @@
 use std::fmt;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::abbreviate_text;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::lexer::{Kind, Lexer, Token};
+use tenure_sql_core::quoting::quote_name;
 
 use super::{
     Expression, IndexOptions, KeyKind, KeyOptions, Marker, Parser, TableDefinition, join_items,
 };
-use crate::errors::abbreviate_text;
-use crate::identifier::Identifier;
-use crate::lexer::{Kind, Lexer, Token};
-use crate::quoting::quote_name;
 use crate::schema::{join_table_schema, split_stored_name};
 
 const METHODS: [&str; 6] = ["btree", "hash", "brin", "gin", "gist", "spgist"];
@@ -18,7 +18,7 @@ const METHODS: [&str; 6] = ["btree", "hash", "brin", "gin", "gist", "spgist"];
 const FALSE_CONDITION: &str = "0 /*no entries*/ = 1";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct IndexDefinition {
+pub struct IndexDefinition {
     /// Without the schema, which is the table's.
     pub name: String,
     /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
@@ -35,14 +35,14 @@ pub(crate) struct IndexDefinition {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct IndexKey {
+pub struct IndexKey {
     pub operand: KeyOperand,
     pub collation: Option<String>,
     pub is_descending: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum KeyOperand {
+pub enum KeyOperand {
     Column(Identifier),
     Expression(Expression),
 }

@@ -7,7 +7,7 @@ const DEFAULT_METHOD: &str = "btree";
 /// A stored format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
-pub(crate) struct IndexOptions {
+pub struct IndexOptions {
     /// `None` for a B-tree.
     method: Option<String>,
     /// Empty if every key has the defaults.
@@ -16,7 +16,7 @@ pub(crate) struct IndexOptions {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
-pub(crate) struct KeyOptions {
+pub struct KeyOptions {
     /// `NULLS FIRST` for an ascending key, or `NULLS LAST` for a descending one. SQLite can read either from one index.
     pub has_reversed_nulls: bool,
     pub has_ascii_collation: bool,

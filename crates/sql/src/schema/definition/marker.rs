@@ -6,16 +6,16 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tenure_sql_core::identifier::Identifier;
 
 use super::{ColumnDomain, Identity, IndexOptions, KeyKind, Rename, Sequence};
-use crate::identifier::Identifier;
-use crate::procedural::{FunctionTrigger, StoredRoutine};
+use crate::routines::{FunctionTrigger, StoredRoutine};
 use crate::schema::UsedColumn;
 
-pub(crate) const MARKER_PREFIX: &str = "/*tenure ";
+pub const MARKER_PREFIX: &str = "/*tenure ";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Marker {
+pub struct Marker {
     /// After a name: it was written in brackets or backticks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ignores_case: bool,
@@ -104,7 +104,7 @@ pub(crate) struct Marker {
 /// An object that SQLite lacks. It is stored as a view, which reserves its name.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(crate) enum Placeholder {
+pub enum Placeholder {
     Schema,
     /// A temp function or procedure.
     Routine(Box<StoredRoutine>),

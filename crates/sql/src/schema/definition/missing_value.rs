@@ -5,9 +5,9 @@
 use std::fmt;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::quoting::quote_string;
 
 use super::{ColumnDefinition, TableDefinition};
-use crate::quoting::quote_string;
 
 /// The constraint name of that clause.
 pub(super) const MISSING_VALUE_NAME: &str = "tenure_missing";
@@ -15,7 +15,7 @@ pub(super) const MISSING_VALUE_NAME: &str = "tenure_missing";
 const DELIMITER: char = '\0';
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum MissingValue {
+pub enum MissingValue {
     Literal(String),
     /// An expression that has one value throughout the statement. Storing the definition evaluates it.
     Unevaluated(String),

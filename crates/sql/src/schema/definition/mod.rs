@@ -20,32 +20,32 @@ mod type_name;
 mod view;
 
 use std::collections::BTreeSet;
-
 use std::fmt;
 
-pub(crate) use self::column::{ColumnDefinition, Identity, UNTYPED_COLUMN_OPTION};
-pub(crate) use self::constraint::{
+use tenure_sql_core::functions::FUNCTIONS;
+use tenure_sql_core::lexer::{Kind, Lexer};
+use tenure_sql_core::quoting::{quote_name, unquote_text};
+
+pub use self::column::{ColumnDefinition, Identity, UNTYPED_COLUMN_OPTION};
+pub use self::constraint::{
     Constraint, ConstraintKind, ForeignKey, KEY_COLLATION_OPTION, Key, KeyKind,
     PROVISIONAL_KEY_NAME, generate_names,
 };
 pub(crate) use self::domain::ColumnDomain;
 pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};
 pub(crate) use self::index_options::{IndexOptions, KeyOptions};
-pub(crate) use self::marker::{MARKER_PREFIX, Marker, Placeholder};
+pub use self::marker::{MARKER_PREFIX, Marker, Placeholder};
 pub(crate) use self::missing_value::MissingValue;
 pub(crate) use self::operands::{has_operand, list_operand_indexes};
-pub(crate) use self::parser::{Parser, QualifiedName};
+pub use self::parser::{Parser, QualifiedName};
 pub(crate) use self::sequence::{Counter, Sequence, SequenceOptions};
-pub(crate) use self::table::{RECHECK_PREFIX, TableDefinition, get_column_number};
+pub use self::table::{RECHECK_PREFIX, TableDefinition, get_column_number};
 pub(crate) use self::trigger::{Rename, TriggerDefinition};
 pub(crate) use self::type_name::{TypeName, encode_type};
 pub(crate) use self::view::ViewDefinition;
-use crate::functions::FUNCTIONS;
-use crate::lexer::{Kind, Lexer};
-use crate::quoting::{quote_name, unquote_text};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Expression {
+pub struct Expression {
     /// In SQLite's dialect. In a client's statement, it is the source until it is translated.
     pub sql: String,
     /// What the client wrote. A legacy expression has none.
@@ -89,7 +89,7 @@ impl fmt::Display for Expression {
     }
 }
 
-pub(crate) fn join_items(items: impl IntoIterator<Item = impl ToString>) -> String {
+pub fn join_items(items: impl IntoIterator<Item = impl ToString>) -> String {
     Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(", ")
 }
 

@@ -2,8 +2,8 @@
 //!
 //! SQLite accepts many keywords, such as `DESC` and `END`, as names. Only the position decides.
 
-use crate::lexer::{Kind, Lexer, Token};
-use crate::quoting::unquote_text;
+use tenure_sql_core::lexer::{Kind, Lexer, Token};
+use tenure_sql_core::quoting::unquote_text;
 
 /// The reserved words that an operand can follow.
 const PREFIX_KEYWORDS: [&str; 14] = [

@@ -3,26 +3,26 @@
 use std::ops::{Deref, DerefMut};
 
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
+use tenure_sql_core::directives::check_grammar;
+use tenure_sql_core::errors::{abbreviate_text, create_unsupported_error};
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::lexer::Kind;
+use tenure_sql_core::quoting::{decode_string, unquote_text};
+use tenure_sql_core::token_stream::TokenCursor;
+use tenure_sql_core::types::is_ascii_collation;
 
 use super::{Expression, Marker};
-use crate::cursor::Cursor;
-use crate::directives::check_grammar;
-use crate::errors::{abbreviate_text, create_unsupported_error};
-use crate::identifier::Identifier;
-use crate::lexer::Kind;
 use crate::parse::parse_expression;
-use crate::quoting::{decode_string, unquote_text};
 use crate::schema::{Namespace, Schema, split_stored_name};
-use crate::types::is_ascii_collation;
 
 /// SQLite's limit on columns, which also bounds every other list.
 const MAX_LIST_LENGTH: usize = 2000;
 const CONFLICT_RESOLUTIONS: [&str; 5] = ["ROLLBACK", "ABORT", "FAIL", "IGNORE", "REPLACE"];
 
 #[derive(Clone)]
-pub(crate) struct Parser<'a> {
+pub struct Parser<'a> {
     sql: &'a str,
-    cursor: Cursor<'a>,
+    cursor: TokenCursor<'a>,
     /// The text is from `sqlite_schema`, so its names are not folded and its markers count.
     pub(super) is_stored: bool,
     /// Has the `search_path` for a client's names.
@@ -34,15 +34,15 @@ pub(crate) struct Parser<'a> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct QualifiedName {
+pub struct QualifiedName {
     pub namespace: Option<Namespace>,
     pub name: Identifier,
 }
 
 impl<'a> Deref for Parser<'a> {
-    type Target = Cursor<'a>;
+    type Target = TokenCursor<'a>;
 
-    fn deref(&self) -> &Cursor<'a> {
+    fn deref(&self) -> &TokenCursor<'a> {
         &self.cursor
     }
 }
@@ -57,7 +57,7 @@ impl<'a> Parser<'a> {
     pub fn for_client(sql: &'a str) -> Self {
         Self {
             sql,
-            cursor: Cursor::for_single_statement(sql),
+            cursor: TokenCursor::for_single_statement(sql),
             is_stored: false,
             new_relation: None,
             session_schema: None,
@@ -76,7 +76,7 @@ impl<'a> Parser<'a> {
     pub fn for_stored(sql: &'a str) -> Self {
         Self {
             sql,
-            cursor: Cursor::for_stored(sql),
+            cursor: TokenCursor::for_stored(sql),
             is_stored: true,
             new_relation: None,
             session_schema: None,

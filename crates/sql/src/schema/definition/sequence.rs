@@ -4,12 +4,12 @@
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::create_argument_error;
+use tenure_sql_core::sequence_calls::SequenceTarget;
+use tenure_sql_core::types::Type;
 
 use super::{ColumnDefinition, Identity, Parser, TableDefinition};
-use crate::errors::create_argument_error;
 use crate::schema::split_stored_name;
-use crate::sequence_calls::SequenceTarget;
-use crate::types::Type;
 
 /// The distance from a counter's origin to its sequence's first value, and so the largest increment that always works.
 const ORIGIN_DISTANCE: i64 = 1 << 32;
@@ -18,7 +18,7 @@ const MAX_START_DISTANCE: i64 = 1 << 60;
 
 /// `None` stands for an option's default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Sequence {
+pub struct Sequence {
     /// Without the schema, which is the table's. Empty until the default name is chosen.
     pub name: String,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -46,7 +46,7 @@ pub(crate) struct Sequence {
 
 /// Its fields are those of a [`SequenceTarget`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Counter {
+pub struct Counter {
     pub name: String,
     pub is_temp: bool,
     pub origin: i64,
@@ -64,7 +64,7 @@ enum SequenceOption {
 }
 
 #[derive(Default)]
-pub(crate) struct SequenceOptions {
+pub struct SequenceOptions {
     name: String,
     options: Vec<SequenceOption>,
     /// `RESTART`, with its value if it has one.

@@ -3,24 +3,23 @@
 use std::collections::HashSet;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::lexer::Lexer;
+use tenure_sql_core::quoting::{quote_name, unquote_text};
 
 use super::{
     ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, IndexDefinition, Key,
     KeyKind, Marker, Parser, generate_names, join_items, join_names, list_operand_indexes,
 };
-use crate::errors::create_unsupported_error;
-
-use crate::identifier::Identifier;
-use crate::lexer::Lexer;
-use crate::quoting::{quote_name, unquote_text};
 
 /// Starts the name of a generated copy of a check.
-pub(crate) const RECHECK_PREFIX: &str = "tenure_recheck ";
+pub const RECHECK_PREFIX: &str = "tenure_recheck ";
 /// PostgreSQL allows no more columns in a table's lifetime.
 const MAX_DROPPED_NUMBER_COUNT: usize = 1600;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct TableDefinition {
+pub struct TableDefinition {
     pub name: String,
     /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
     pub ignores_case: bool,
@@ -39,7 +38,7 @@ pub(crate) struct TableDefinition {
 }
 
 /// Returns the `attnum` of the column at `index`, in a table with these [`TableDefinition::dropped_numbers`].
-pub(crate) fn get_column_number(dropped_numbers: &[usize], index: usize) -> usize {
+pub fn get_column_number(dropped_numbers: &[usize], index: usize) -> usize {
     (dropped_numbers.iter()).fold(index + 1, |number, it| number + usize::from(*it <= number))
 }
 

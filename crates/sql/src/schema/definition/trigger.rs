@@ -19,7 +19,7 @@ pub(crate) struct TriggerDefinition {
 
 /// The names by which the source of a trigger knows a relation and its columns.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Rename {
+pub struct Rename {
     #[serde(rename = "temp")]
     pub is_temp: bool,
     pub source_name: String,

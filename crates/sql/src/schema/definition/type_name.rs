@@ -4,13 +4,13 @@ use std::fmt;
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::{abbreviate_text, create_type_error, create_unsupported_error};
+use tenure_sql_core::lexer::{Kind, Token};
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::search_path::PUBLIC_SCHEMA;
+use tenure_sql_core::types::{Type, TypeBody, find_type, is_extension_type};
 
 use super::{Parser, join_items};
-use crate::errors::{abbreviate_text, create_type_error, create_unsupported_error};
-use crate::lexer::{Kind, Token};
-use crate::quoting::unquote_text;
-use crate::search_path::PUBLIC_SCHEMA;
-use crate::types::{Type, TypeBody, find_type, is_extension_type};
 
 /// The keywords that end a column's type or its default.
 pub(super) const COLUMN_CLAUSE_KEYWORDS: [&str; 12] = [
@@ -32,7 +32,7 @@ pub(super) const COLUMN_CLAUSE_KEYWORDS: [&str; 12] = [
 const TRAILING_KEYWORDS: [&str; 4] = ["CASCADE", "COMPRESSION", "RESTRICT", "STORAGE"];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct TypeName {
+pub struct TypeName {
     /// With their case and quotes. Empty for a column without a type.
     words: Vec<String>,
     modifiers: Vec<String>,

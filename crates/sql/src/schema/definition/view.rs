@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::TypeOid;
+use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::types::{Type, format_bound_qualifier, parse_bound_qualifier};
 
 use super::type_name::{decode_type, encode_type};
 use super::{Expression, Marker, Parser, join_names};
-use crate::identifier::Identifier;
-use crate::quoting::quote_name;
 use crate::schema::UsedColumn;
-use crate::types::{Type, format_bound_qualifier, parse_bound_qualifier};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ViewDefinition {
@@ -23,7 +23,7 @@ pub(crate) struct ViewDefinition {
     pub ascii_columns: Vec<usize>,
     /// The domain of each column that has one, by index.
     pub domain_oids: BTreeMap<usize, TypeOid>,
-    /// The same for the elements of each array.
+    /// The domain of the elements of each array column that has one, by index.
     pub element_domain_oids: BTreeMap<usize, TypeOid>,
     pub query: Expression,
     /// Only for a temp view.

@@ -4,14 +4,13 @@ use std::cell::OnceCell;
 use std::collections::HashMap;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::value::Value;
 
-use super::TABLE_NAME;
 use super::members::{EntryKey, EntryKind};
 use super::oids::{FIRST_TEMP_OID, OidAllocator, Series};
-use super::{Entry, ParsedObject};
-use crate::procedural::lookup::TEMP_ROUTINE_PREFIX;
+use super::{Entry, ParsedObject, TABLE_NAME};
+use crate::routines::lookup::TEMP_ROUTINE_PREFIX;
 use crate::schema::{Namespace, Schema, get_text};
-use crate::value::Value;
 
 /// The OID of each relation and placeholder by its stored name, for each [`Namespace`].
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! The catalog objects that each row of `sqlite_schema` defines.
 
 use super::oids::Series;
-use crate::procedural::trigger::get_trigger_name;
+use crate::routines::trigger::get_trigger_name;
 use crate::schema::definition::{
     IndexDefinition, Placeholder, Sequence, TableDefinition, ViewDefinition,
 };

@@ -5,24 +5,24 @@
 //! Every other definition runs between two calls of [`update_stored_catalog`], which stores the provisional OIDs.
 
 mod directory;
-mod floor;
+mod high_water_mark;
 mod members;
 mod oids;
 mod temp_oids;
 mod update;
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::quoting::quote_string;
+pub(crate) use tenure_sql_core::types::{ARRAY_TYPE_OFFSET, FIRST_USER_OID, ROW_TYPE_OFFSET};
+use tenure_sql_core::value::Value;
 
 pub(super) use self::directory::Directory;
-pub use self::floor::OidFloor;
+pub use self::high_water_mark::OidHighWaterMark;
 pub(crate) use self::members::{EntryKey, EntryKind, ParsedObject};
 pub(crate) use self::oids::OidAllocator;
 pub use self::temp_oids::{TempOidCounter, TempRelation};
 pub use self::update::update_stored_catalog;
 use super::{Namespace, Schema, get_text};
-use crate::quoting::quote_string;
-pub(crate) use crate::types::{ARRAY_TYPE_OFFSET, FIRST_USER_OID, ROW_TYPE_OFFSET};
-use crate::value::Value;
 
 /// The start of the names that a client cannot use. Earlier releases hide them as SQLite's own.
 pub(crate) const INTERNAL_NAME_PREFIX: &str = "sqlite_tenure_";

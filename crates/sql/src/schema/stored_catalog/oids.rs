@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 
+use tenure_sql_core::types::FIRST_USER_OID;
+
 use super::Entry;
 use super::members::{EntryKey, EntryKind, ParsedObject};
 use crate::schema::{Namespace, StoredObject};
-use crate::types::FIRST_USER_OID;
 
 /// Beyond this, all objects are numbered again. Some drivers read an OID as a signed integer.
 pub(super) const MAX_STORED_OID: u32 = 1_900_000_000;

@@ -1,0 +1,16 @@
+//! The passes that analyze and rewrite the typed tree which [`crate::resolve`] builds, before [`crate::generate`]
+//! renders it. They give SQLite a plan with PostgreSQL's results and its order of side effects.
+
+pub(crate) mod call_timing;
+pub(crate) mod candidate_rows;
+pub(crate) mod claim_order;
+pub(crate) mod cte_write_conflicts;
+pub(crate) mod deferred_projection;
+pub(crate) mod distinct_on;
+pub(crate) mod fetched_calls;
+pub(crate) mod filter_pushdown;
+pub(crate) mod lazy_tables;
+pub(crate) mod ordered_scans;
+pub(crate) mod set_termination;
+pub(crate) mod unique_search;
+pub(crate) mod window_arguments;
