@@ -6,7 +6,7 @@
 //! buffer, which its commit applies to the pages. It releases its locks at that local commit, so the
 //! caller must hold each reply until its [`Completion::gate_lsn`] is durable.
 //!
-//! From the top down. A module imports only those below it, with the exceptions that `tests/import_order.rs` lists.
+//! From the top down. A module imports only those below it, with the exceptions that `tests/engine/import_order.rs` lists.
 //!
 //! - `handoff` moves a database's sessions and cache to another writer.
 //! - `database` is the handle through which a writer uses the engine.

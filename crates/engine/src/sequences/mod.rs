@@ -11,7 +11,7 @@
 //!
 //! As in PostgreSQL, a restart or a new increment creates another counter, which a rollback discards, and other
 //! sessions wait for that transaction. Nothing here does I/O:
-//! `sqlite/sequence_hook.rs` and `request/sequences.rs` connect it to SQLite and to the log.
+//! `sqlite/sequence_hook.rs` and `statement/sequences.rs` connect it to SQLite and to the log.
 
 mod changes;
 mod counter;

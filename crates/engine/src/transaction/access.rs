@@ -33,9 +33,9 @@ pub enum Restart {
     Wait(LockRequest),
     /// A commit after its snapshot has changed a key that it has locked.
     Stale,
-    /// Like `Stale`, for a predicted lock beside unfinished portals. See `request/portal_snapshots.rs`.
+    /// Like `Stale`, for a predicted lock beside unfinished portals. See `cursor/snapshots.rs`.
     StaleBesidePortals,
-    /// Like `Stale`, for a snapshot that cannot advance. See `request/head_attempts.rs`.
+    /// Like `Stale`, for a snapshot that cannot advance. See `statement/latest_snapshot_retry.rs`.
     RunAtHead {
         /// It has met a changed unique key or a new child, and not a change of a row that it writes.
         is_constraint_check: bool,

@@ -32,6 +32,7 @@ mod foreign_keys;
 mod functions;
 mod generated_triggers;
 mod handoff;
+mod import_order;
 mod index_catch_up;
 mod index_changes;
 mod interleaving;
