@@ -18,7 +18,7 @@ use tokio_postgres::Client;
 
 const COMPUTE_NODE: &str = "compute-small-1";
 const GATEWAY: &str = "gateway-1";
-/// Those of the smallest cluster. All its databases share one compute node.
+/// The arguments of `tenure up` for the smallest cluster. All its databases share one compute node.
 const CLUSTER_ARGUMENTS: &[&str] = &[
     "--controllers=1",
     "--acceptors=1",

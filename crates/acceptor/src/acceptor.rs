@@ -27,7 +27,7 @@ pub struct Log {
     pub stored: StoredLog,
     /// Set while the catalog lists the log and it does not count toward a majority.
     pub is_awaited: bool,
-    /// That of its last acknowledgement.
+    /// The round of the log's last acknowledgement.
     last_round: Round,
 }
 

@@ -110,7 +110,7 @@ pub struct LoadResult {
     pub commit_count: u64,
     /// Of each transaction, or under [`Workload::Application`] of each statement.
     pub waits: Waits,
-    /// Those of `waits` whose transaction used only a private row.
+    /// The subset of `waits` whose transaction used only a private row.
     pub probe_waits: Waits,
     /// By SQLSTATE, or `connection_failed`, `timeout`, `not_sent` or `wrong_answer`.
     pub error_counts: BTreeMap<String, u64>,

@@ -3,7 +3,7 @@
 //! The [`catalog`] is the state that [`raft`] replicates, changed only by deterministic commands.
 //! The [`planner`] decides from that state which node to call and which command to propose, and
 //! [`requests`] answers the other nodes. These three do no I/O, and are exported for the simulator.
-//! The driver runs them on the leader.
+//! The driver runs them on the leader. [`recovery`] restores a lost catalog.
 
 mod admin;
 mod batcher;
@@ -12,13 +12,15 @@ mod checksum_writer;
 mod driver;
 #[cfg(test)]
 mod golden;
+mod operator_key;
 mod options;
 pub mod planner;
 pub mod raft;
+pub mod recovery;
 mod rejoin;
 pub mod requests;
 mod server;
 
-pub use admin::Backup;
 pub use options::{Error, Options};
+pub use recovery::Backup;
 pub use server::{run, serve_controller};

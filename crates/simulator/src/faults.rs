@@ -104,7 +104,7 @@ pub struct FaultState {
     pub destroyed_acceptor: Cell<Option<NodeIndex>>,
     /// The acceptors whose disks the last damage affected: one, or those of one zone.
     pub damaged_acceptors: RefCell<Vec<NodeIndex>>,
-    /// Those of them that have yet to recover.
+    /// The subset of `damaged_acceptors` that has yet to recover.
     unrecovered_acceptors: RefCell<Vec<NodeIndex>>,
     is_zone_interrupted: Cell<bool>,
     last_expired_zone: Cell<Option<u64>>,

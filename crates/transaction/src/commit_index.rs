@@ -25,7 +25,7 @@ use crate::{
 const MAX_SIZE: usize = 32 << 20;
 /// A filter takes the fields after this many bytes of a record as changed.
 const MAX_RECORD_SIZE: usize = 2048;
-/// The same for a new record of a job queue whose sort key or condition follows a payload.
+/// Replaces [`MAX_RECORD_SIZE`] for a new record of a job queue whose sort key or condition follows a payload.
 const MAX_SCANNED_RECORD_SIZE: usize = 64 << 10;
 /// Adding a key to the ordered index and removing it costs as much as comparing this many with a read set.
 const INDEXING_COST: u64 = 16;
@@ -49,7 +49,7 @@ struct Commit {
 
 struct Entry {
     commit: Arc<Commit>,
-    /// That of `commit`. With this copy, a search reads no other allocation.
+    /// The LSN of `commit`. With this copy, a search reads no other allocation.
     lsn: Lsn,
     size: usize,
     /// The `key_count` of the index before this commit.
@@ -88,7 +88,7 @@ pub struct CommitIndex {
     size: usize,
     /// A commit's removals are recorded before [`Self::record_commit`], which bounds them.
     pub removals: RemovalHistory,
-    /// That of the last commit with a [`CommitReads::serial_lsn`].
+    /// The LSN of the last commit with a [`CommitReads::serial_lsn`].
     last_reordered_lsn: Lsn,
     /// For each tree, the index of the last field that a filter or a bound of `SKIP LOCKED` has compared.
     scanned_fields: FxHashMap<TreeId, usize>,

@@ -43,7 +43,8 @@ pub(super) struct Session {
     pub unchecked_pins: Option<Pins>,
     pub transaction: Option<TransactionVersion>,
     pub request: Option<RunningRequest>,
-    /// That of its last message through the gate. The next one's implies it, which keeps them in order.
+    /// The release condition of the session's last gated message. The next message's condition implies it,
+    /// which keeps the messages in order.
     pub gate_condition: Condition,
     /// The snapshot that alone determined its last reply. `gate_condition` confirms it.
     pub confirmed_snapshot: Option<SnapshotId>,

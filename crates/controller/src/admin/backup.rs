@@ -1,84 +1,34 @@
-//! Backs up the catalog. A backup can be larger than a message between nodes, so neither this call
-//! nor a restore is forwarded: a follower answers 421, and the client tries another controller.
+//! Backs up and restores the catalog. A backup can be larger than a message between nodes, so neither
+//! call is forwarded: a follower answers 421, and the client tries another controller.
 
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use base64::prelude::{BASE64_STANDARD, Engine};
-use base64::write::EncoderWriter;
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
-use tenure_node::get_build;
-use tenure_protocol::{CatalogId, ClusterVersion};
+use serde_json::json;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio::task::block_in_place;
 
-use super::{ApiError, ApiResult};
-use crate::catalog::{Catalog, CatalogError, stored};
-use crate::checksum_writer::ChecksumWriter;
-use crate::driver::Controller;
+use super::databases::{RETENTION_RANGE_MS, build_new_database};
+use super::error::build_body_size_error;
+use super::{ApiError, ApiResult, parse_body};
+use crate::catalog::CatalogError;
+use crate::driver::{Controller, StoreError};
+use crate::recovery::{Backup, RestoreError, RestoreReport, RestoreRequest, restore_catalog};
 
 /// Enough for about 14 million databases.
-pub(super) const MAX_BACKUP_SIZE: usize = 4 << 30;
+const MAX_BACKUP_SIZE: usize = 4 << 30;
 const CHUNK_SIZE: usize = 256 << 10;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Backup {
-    format_version: ClusterVersion,
-    database_count: usize,
-    /// The CRC-32 of `catalog`.
-    checksum: u32,
-    /// The encoding of a Raft snapshot's state, in base64.
-    catalog: String,
-}
-
-impl Backup {
-    /// Writes the JSON text of a backup of `catalog` in parts.
-    fn write_json(catalog: &Catalog, output: &mut impl Write) -> io::Result<()> {
-        let (version, count) = (catalog.get_format_version(), catalog.count_databases());
-        write!(
-            output,
-            r#"{{"format_version":{version},"database_count":{count},"catalog":""#
-        )?;
-        let mut encoder = EncoderWriter::new(ChecksumWriter::new(&mut *output), &BASE64_STANDARD);
-        stored::write_value(catalog, version, &mut encoder)?;
-        let checksum = encoder.finish()?.get_checksum();
-        drop(encoder);
-        write!(output, r#"","checksum":{checksum}}}"#)?;
-        output.flush()
-    }
-
-    /// Returns `None` if the backup is corrupt, or of a later version than this build reads.
-    pub fn get_catalog_id(&self) -> Option<CatalogId> {
-        self.decode_catalog().ok().map(|(_, id)| id)
-    }
-
-    pub(super) fn decode_catalog(&self) -> ApiResult<(Catalog, CatalogId)> {
-        let newest = get_build().versions.newest;
-        if self.format_version > newest {
-            return Err(ApiError::invalid(format!(
-                "the backup has format version {}, and this build reads versions 1 to {newest}",
-                self.format_version
-            )));
-        }
-        let decode = || {
-            (crc32fast::hash(self.catalog.as_bytes()) == self.checksum).then_some(())?;
-            let bytes = BASE64_STANDARD.decode(&self.catalog).ok()?;
-            let catalog: Catalog = stored::decode_value(&bytes, newest).ok()?;
-            catalog.get_id().map(|id| (catalog, id))
-        };
-        decode().ok_or_else(|| ApiError::invalid("the backup is corrupt"))
-    }
-}
-
-pub(super) async fn require_leadership(controller: &Controller) -> ApiResult<()> {
+async fn require_leadership(controller: &Controller) -> ApiResult<()> {
     controller.confirm_leadership().await.map_err(|error| {
         let message =
             format!("{error}; this call must go to the leader, so pass every controller's URL");
@@ -127,5 +77,49 @@ impl Write for ChunkSender {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+pub(super) async fn restore_backup(
+    State(controller): State<Arc<Controller>>,
+    body: Body,
+) -> ApiResult<Json<RestoreReport>> {
+    let request = read_body(body).await?;
+    require_leadership(&controller).await?;
+    // Nobody learns this password. The retention is the longest, since the real one is unknown.
+    let template = json!({"name": "recovered", "retention_ms": RETENTION_RANGE_MS.end()});
+    let template = serde_json::from_value(template).map_err(ApiError::unavailable)?;
+    let (_, template) = build_new_database(&controller, template, None).await?;
+    Ok(Json(
+        restore_catalog(&controller, request, &template).await?,
+    ))
+}
+
+async fn read_body(body: Body) -> ApiResult<RestoreRequest> {
+    let (mut stream, mut chunks, mut size) = (body.into_data_stream(), Vec::new(), 0);
+    while let Some(chunk) = stream.next().await {
+        let chunk =
+            chunk.map_err(|error| ApiError::invalid(format!("cannot read the body: {error}")))?;
+        size += chunk.len();
+        if size > MAX_BACKUP_SIZE {
+            return Err(build_body_size_error(MAX_BACKUP_SIZE));
+        }
+        chunks.push(chunk);
+    }
+    block_in_place(move || parse_body(&chunks.concat()))
+}
+
+impl From<RestoreError> for ApiError {
+    fn from(error: RestoreError) -> Self {
+        match error {
+            RestoreError::Request(error) | RestoreError::Store(StoreError::Request(error)) => {
+                error.into()
+            }
+            RestoreError::Backup(_) | RestoreError::NoAcceptorList(_) => Self::invalid(error),
+            RestoreError::DamagedDatabases(_) => {
+                Self::new(StatusCode::CONFLICT, "databases_damaged", error)
+            }
+            error => Self::unavailable(error),
+        }
     }
 }

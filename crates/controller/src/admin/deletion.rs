@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use tenure_protocol::{DatabaseId, Role, WriterId};
 use tokio::time::{Instant, timeout};
 
-use super::replacement::fetch_stored_lsn;
+use super::restore_in_place::fetch_stored_lsn;
 use super::status::fetch_log_statuses;
 use super::stop::{STOP_TIMEOUT, check_no_session, find_settled_writer, stop_writer};
 use super::{ApiError, ApiResult, NamedDatabase};

@@ -14,17 +14,16 @@ mod forward;
 mod handoff_view;
 mod handoffs;
 mod inspection;
+mod leaderless;
 mod limits;
 mod listener;
 mod listing;
 mod logins;
 mod nodes;
-pub(crate) mod operator_logins;
+mod operator_logins;
 mod overlapping_restores;
 mod public;
-mod recovery;
-mod replacement;
-mod restore;
+mod restore_in_place;
 mod restore_times;
 mod snapshots;
 mod statements;
@@ -53,7 +52,6 @@ use tenure_protocol::DatabaseId;
 
 pub(crate) use self::nodes::confirm_gateway_build;
 use crate::driver::Controller;
-pub use backup::Backup;
 use error::ApiError;
 pub(crate) use forward::answer_forwarded_call;
 pub(crate) use listener::serve_api;
@@ -85,8 +83,8 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
             post(logins::create_login).get(logins::list_logins),
         )
         .route("/logins/{login}", delete(logins::delete_login))
-        .route("/restore", post(replacement::restore_database))
-        .route("/undelete", post(replacement::undelete_database))
+        .route("/restore", post(restore_in_place::restore_database))
+        .route("/undelete", post(restore_in_place::undelete_database))
         .route("/stop", post(stop::stop_database))
         .route("/suspend", post(suspension::suspend_database))
         .route("/resume", post(suspension::resume_database))
@@ -152,11 +150,11 @@ pub(crate) fn protect_api(api: Router, controller: &Arc<Controller>, token: &str
     let token_digest: [u8; 32] = Sha256::digest(token).into();
     let forward = middleware::from_fn_with_state(Arc::clone(controller), forward::forward_call);
     let explain =
-        middleware::from_fn_with_state(Arc::clone(controller), recovery::explain_unavailability);
+        middleware::from_fn_with_state(Arc::clone(controller), leaderless::explain_unavailability);
     let local_api = Router::new()
-        .route("/v1/nodes/{id}/trust-disk", post(recovery::trust_disk))
+        .route("/v1/nodes/{id}/trust-disk", post(leaderless::trust_disk))
         .route("/v1/catalog/backup", post(backup::create_backup))
-        .route("/v1/catalog/restore", post(restore::restore_backup))
+        .route("/v1/catalog/restore", post(backup::restore_backup))
         .route_layer(middleware::from_fn(unknown_input::refuse_unknown_input))
         .route_layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
         .route_layer(middleware::map_response(error::convert_rejection))

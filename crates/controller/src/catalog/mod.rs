@@ -24,8 +24,8 @@ mod logins;
 mod nodes;
 mod obsolescence;
 mod placement;
-mod replacement;
 mod restoration;
+mod restore_in_place;
 mod storage;
 pub mod stored;
 mod usage;
@@ -64,8 +64,8 @@ pub(crate) use links::{grade_alternative, grade_current, grade_majority};
 pub use nodes::{Health, NodeEntry, Nodes};
 use placement::NodeChooser;
 pub use placement::{ComputeShard, Placement, ReplicaChange};
-pub use replacement::Lineage;
 pub use restoration::{RestoreStep, RestoredDatabase, RestoredLog};
+pub use restore_in_place::Lineage;
 pub use usage::{ShardUsage, Usage, UsageClock};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -9,22 +9,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use smol_str::SmolStr;
 use tenure_protocol::messages::controller::{ControllerRequest, Refusal};
-use tenure_protocol::messages::page_server::{
-    AcceptorRecord, PageServerRequest, PageServerResponse,
-};
-use tenure_protocol::{ClusterVersion, Epoch, NodeId, Peer, Revision, Role};
+use tenure_protocol::messages::page_server::{AcceptorRecord, PageServerRequest};
+use tenure_protocol::{NodeId, Peer, Role};
 
-use super::inventory::iter_peers;
-use super::{Controller, InventoryError, StoreEndpoint};
-use crate::catalog::{Catalog, Command, RestoreStep, RestoredDatabase};
-use crate::planner::Inventory;
+use super::{Controller, StoreError};
+use crate::catalog::Command;
 use crate::requests::RequestError;
 
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
 /// The next attempt may choose another page server.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "processes at {address} and {1} both run as {id}. Stop the one that was replaced, and repeat the restore",
+    address = .0.address, id = .0.id
+)]
+pub(crate) struct DuplicateAcceptor(Peer, SmolStr);
 
 pub(super) async fn record_acceptors(controller: Arc<Controller>) -> Infallible {
     let mut recorded_revisions = BTreeMap::new();
@@ -65,53 +69,13 @@ impl Controller {
         self: &Arc<Self>,
         id: &NodeId,
         record: AcceptorRecord,
-    ) -> Result<(), InventoryError> {
-        let store = (self.choose_store_endpoint()).ok_or(InventoryError::NoPageServer)?;
+    ) -> Result<(), StoreError> {
+        let store = (self.choose_store_endpoint()).ok_or(StoreError::NoPageServer)?;
         let command = Command::FinishAcceptorRecord(id.clone(), record.revision);
         let request = PageServerRequest::WriteAcceptorRecord((id.clone(), record));
         self.query_store(&store, request, |_| Some(())).await?;
         if self.read_catalog(|it| it.get_acceptor_records().unrecorded_ids.contains(id)) {
             self.propose_command(command).await?;
-        }
-        Ok(())
-    }
-
-    pub(super) async fn read_acceptor_record(
-        &self,
-        store: &StoreEndpoint,
-        id: &NodeId,
-        before: Revision,
-    ) -> Result<AcceptorRecord, InventoryError> {
-        let extract_record = |response| match response {
-            PageServerResponse::AcceptorRecord(record) => Some(record),
-            _ => None,
-        };
-        let request = PageServerRequest::ReadAcceptorRecord((id.clone(), before));
-        self.query_store(store, request, extract_record).await
-    }
-
-    /// `inventory` must have its abandoned epoch. An acceptor that `backup` lacks and whose record is
-    /// older was removed before it.
-    pub(super) async fn read_newer_acceptor_records(
-        &self,
-        store: &StoreEndpoint,
-        backup: &Catalog,
-        inventory: &mut Inventory,
-    ) -> Result<(), InventoryError> {
-        if self.read_catalog(Catalog::get_version) < ClusterVersion(6) {
-            return Ok(());
-        }
-        let extract_ids = |response| match response {
-            PageServerResponse::AcceptorIds(ids) => Some(ids),
-            _ => None,
-        };
-        let request = PageServerRequest::ListAcceptorRecords(());
-        for id in self.query_store(store, request, extract_ids).await? {
-            let before = inventory.get_record_limit();
-            let record = self.read_acceptor_record(store, &id, before).await?;
-            if record.revision > backup.get_revision() {
-                inventory.newer_acceptor_records.insert(id, record);
-            }
         }
         Ok(())
     }
@@ -138,80 +102,14 @@ impl Controller {
     }
 
     /// Fails if a process at another address than `peer` has registered with its id in this restore.
-    pub(super) fn check_no_duplicate(&self, peer: &Peer) -> Result<(), InventoryError> {
+    pub fn check_no_duplicate(&self, peer: &Peer) -> Result<(), DuplicateAcceptor> {
         let registered = self.read_catalog(|catalog| {
             (catalog.is_restoring() && catalog.has_registered_in_epoch(&peer.id))
                 .then(|| catalog.get_nodes()[&peer.id].get_peer())
         });
         match registered.filter(|it| it != peer) {
-            Some(other) => Err(InventoryError::DuplicateAcceptor(
-                peer.clone(),
-                other.address,
-            )),
+            Some(other) => Err(DuplicateAcceptor(peer.clone(), other.address)),
             None => Ok(()),
         }
-    }
-
-    /// Fails if commits depend on a disk of which the store has no record, since it may have been
-    /// replaced. It must follow [`Self::restore_acceptor_records`].
-    pub fn check_disks_are_recorded(
-        &self,
-        inventory: &Inventory,
-        backup: &Catalog,
-        databases: &[RestoredDatabase],
-    ) -> Result<(), InventoryError> {
-        let mut ids = Vec::from_iter(inventory.disks.keys());
-        self.read_catalog(|catalog| {
-            let records = catalog.get_acceptor_records();
-            ids.retain(|id| inventory.has_complete_disk(id) && records.get_disk_id(id).is_none());
-        });
-        // The lost records may have been the only trace of a further acceptor.
-        let has_lost_record =
-            (ids.iter()).any(|id| backup.get_acceptor_records().get_disk_id(id).is_some());
-        match ids.is_empty() || !(has_lost_record || inventory.has_lost_acceptor(backup, databases))
-        {
-            true => Ok(()),
-            false => Err(InventoryError::UnrecordedDisks(
-                ids.iter().map(ToString::to_string).collect(),
-            )),
-        }
-    }
-
-    /// Copies the acceptors' records to the catalog. Fails if an acceptor of `inventory` has a former
-    /// disk, or if one with logs, or one that waits to register, is at a former address.
-    pub async fn restore_acceptor_records(
-        self: &Arc<Self>,
-        epoch: Epoch,
-        store: &StoreEndpoint,
-        inventory: &Inventory,
-        backup: &Catalog,
-    ) -> Result<(), InventoryError> {
-        let nodes = self.read_catalog(|catalog| catalog.get_nodes().clone());
-        for peer in Vec::from_iter(iter_peers(nodes.iter(), Role::Acceptor)) {
-            let before = inventory.get_record_limit();
-            let mut record = self.read_acceptor_record(store, &peer.id, before).await?;
-            // No catalog has seen the change if the acceptor joined the empty one.
-            if record.addresses.is_empty() {
-                let previous = backup.get_nodes().get(&peer.id).map(|node| node.get_peer());
-                (record.addresses).extend(previous.filter(|it| *it != peer).map(|it| it.address));
-            }
-            if let Some((current, former)) = record.addresses.split_last() {
-                let mut processes = self.refusals.list_peers(Role::Acceptor);
-                processes.extend(
-                    inventory
-                        .find_acceptor_epoch(&peer.id)
-                        .map(|_| peer.clone()),
-                );
-                processes.retain(|it| it.id == peer.id && former.contains(&it.address));
-                processes
-                    .extend((inventory.has_former_disk(&peer.id, &record)).then(|| peer.clone()));
-                if let Some(process) = processes.pop() {
-                    return Err(InventoryError::ReplacedAcceptor(process, current.clone()));
-                }
-            }
-            let step = RestoreStep::SetAcceptorRecord(peer.id, record);
-            self.propose_command(Command::Restore(epoch, step)).await?;
-        }
-        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_rpc::Backoff;
 
-use super::{Controller, InventoryError};
+use super::{Controller, StoreError};
 
 const CHECK_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
 
@@ -25,14 +25,14 @@ pub(super) async fn repair_access_records(controller: Arc<Controller>) -> Infall
 
 impl Controller {
     /// A copy with the last record has the earlier ones too, so that one is checked, and is written last.
-    async fn ensure_access_records(&self) -> Result<(), InventoryError> {
+    async fn ensure_access_records(&self) -> Result<(), StoreError> {
         let Some(last) = self.read_catalog(|catalog| {
             (catalog.get_last_recorded_access())
                 .filter(|it| catalog.get_database(it.database).is_some())
         }) else {
             return Ok(());
         };
-        let store = &(self.choose_store_endpoint()).ok_or(InventoryError::NoPageServer)?;
+        let store = &(self.choose_store_endpoint()).ok_or(StoreError::NoPageServer)?;
         if let Ok(Some(record)) = self.read_access_record(store, last.database).await?
             && record.revision >= last.revision
         {

@@ -9,21 +9,16 @@ mod call_deadline;
 mod clients;
 mod collector;
 mod gauges;
-mod inventory;
-mod log_histories;
 mod monitor;
 mod orphans;
 mod ready_queue;
 mod reconciler;
 mod refusals;
 mod requests;
-mod restore_records;
-mod restore_tests;
 mod route_announcements;
 mod scaling;
 mod state_machine;
-mod store_queries;
-mod store_takeover;
+mod store_calls;
 mod term_records;
 mod usage;
 mod versions;
@@ -45,19 +40,23 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Options;
-use crate::admin::operator_logins::OperatorKey;
 use crate::catalog::{
     Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, LogEntry, Nodes, Outcome,
     ProposalTime, RestoreStep, Uptime,
 };
+use crate::operator_key::OperatorKey;
 use crate::planner::{FailureDetector, Placer, ZoneReport};
 use crate::raft::{Replica, ReplicaError};
 use crate::requests::{ProvenLinks, RequestError, Watchers};
+pub(crate) use acceptor_identity::DuplicateAcceptor;
 use clients::NodeClients;
 pub(crate) use clients::STORAGE_CALL_TIMEOUT;
-pub(crate) use inventory::{InventoryError, StoreEndpoint};
 use reconciler::WorkQueue;
+pub(crate) use refusals::REPORT_LIFETIME;
 use state_machine::Proposal;
+pub(crate) use store_calls::{
+    MAX_CONCURRENT_CALL_COUNT, StoreEndpoint, StoreError, extract_access_record,
+};
 pub(crate) use usage::LoadSample;
 
 /// The pause before the leader's own work is repeated after Raft has refused it.

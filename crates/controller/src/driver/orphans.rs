@@ -11,7 +11,7 @@ use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_rpc::Backoff;
 use tokio::time::{Instant, sleep};
 
-use super::{Controller, InventoryError};
+use super::{Controller, StoreError};
 use crate::catalog::Command;
 
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,9 +39,9 @@ impl Controller {
     async fn delete_orphans(
         self: &Arc<Self>,
         discovery_times: &mut DiscoveryTimes,
-    ) -> Result<(), InventoryError> {
+    ) -> Result<(), StoreError> {
         let store = self.choose_store_endpoint();
-        let store = &store.ok_or(InventoryError::NoPageServer)?;
+        let store = &store.ok_or(StoreError::NoPageServer)?;
         let list_ids = |request| self.list_stored_ids(store, request);
         let tombstones = BTreeSet::from_iter(list_ids(PageServerRequest::ListTombstones).await?);
         if tombstones.is_empty() {

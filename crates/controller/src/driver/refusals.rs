@@ -9,7 +9,7 @@ use tenure_protocol::messages::controller::{ControllerRequest, Refusal};
 use tenure_protocol::{Peer, Role};
 
 /// A node repeats its report much more often than this.
-pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+pub(crate) const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Refusals(Mutex<BTreeMap<Peer, (Instant, Refusal)>>);

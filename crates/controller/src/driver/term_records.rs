@@ -16,12 +16,13 @@ use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_protocol::{DatabaseId, NodeId};
 
 use super::Controller;
-use crate::catalog::{Database, DatabaseCommand};
+use crate::catalog::{Database, DatabaseCommand, NodeEntry};
 use crate::requests::fetch_head_lsn;
 
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const ACCEPTOR_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPTOR_CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_WRITE_COUNT: usize = 16;
 
 pub(super) async fn record_terms(controller: Arc<Controller>) -> Infallible {
@@ -110,11 +111,7 @@ impl Controller {
         Some(result.ok()?.ok()?.0)
     }
 
-    pub(super) async fn fetch_log_extent(
-        &self,
-        acceptor: &NodeId,
-        id: DatabaseId,
-    ) -> Option<LogExtent> {
+    pub async fn fetch_log_extent(&self, acceptor: &NodeId, id: DatabaseId) -> Option<LogExtent> {
         match self
             .call_acceptor(acceptor, AcceptorRequest::GetLogExtent(id))
             .await?
@@ -122,5 +119,19 @@ impl Controller {
             AcceptorResponse::LogExtent(extent) => Some(extent),
             _ => None,
         }
+    }
+
+    pub async fn call_acceptor(
+        &self,
+        id: &NodeId,
+        request: AcceptorRequest,
+    ) -> Option<AcceptorResponse> {
+        let peer =
+            self.read_catalog(|catalog| catalog.get_nodes().get(id).map(NodeEntry::get_peer))?;
+        let call = self
+            .clients
+            .acceptors
+            .call(&peer, &request, ACCEPTOR_CALL_TIMEOUT);
+        call.await.ok()
     }
 }

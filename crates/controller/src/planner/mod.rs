@@ -24,8 +24,6 @@ mod ownership;
 mod pass;
 mod placement;
 mod repair_queue;
-mod restoration;
-mod restored_lineages;
 mod scan_queue;
 mod stop;
 mod suspension;
@@ -52,9 +50,6 @@ pub use ownership::{
 use placement::has_effect;
 pub use placement::{Placer, Reservation, apply_placed_command, place_restored_databases};
 pub use repair_queue::RepairQueue;
-pub use restoration::{
-    Damage, DamagedDatabase, Inventory, LostAcceptors, Restoration, plan_restoration,
-};
 pub use scan_queue::ScanQueue;
 pub use zone_audit::{AUDIT_STEP_INTERVAL, ZoneAudit};
 pub use zone_report::ZoneReport;

@@ -3,9 +3,8 @@
 use tenure_controller::catalog::{
     Catalog, CatalogError, Command, DatabaseCommand, RestoreStep, RestoredDatabase, RestoredLog,
 };
-use tenure_controller::planner::{
-    Damage, Inventory, Restoration, place_restored_databases, plan_restoration,
-};
+use tenure_controller::planner::place_restored_databases;
+use tenure_controller::recovery::{Damage, Inventory, Restoration, plan_restoration};
 use tenure_protocol::messages::acceptor_control::{DiskStatus, FencedLog};
 use tenure_protocol::messages::append::LogPosition;
 use tenure_protocol::messages::page_server::{AcceptorRecord, StoredDatabase, StoredIndex};

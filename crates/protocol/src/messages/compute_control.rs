@@ -149,7 +149,7 @@ pub struct LongStatement {
     pub run_time: Duration,
     /// A page counts again at each read.
     pub read_page_count: u64,
-    /// Those of its whole transaction, once it has written one.
+    /// The pages that the statement's whole transaction has changed, once the statement has written a page.
     pub changed_page_count: u64,
     pub commit: Option<CommitProgress>,
     pub index: Option<IndexProgress>,

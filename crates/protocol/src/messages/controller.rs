@@ -255,9 +255,9 @@ pub enum ControllerResponse {
         sessions: Vec<SessionId>,
         /// The incarnations of the unrevoked gateways that did not answer.
         unreachable_gateways: Vec<Revision>,
-        /// Those of them that are down. Their sessions do not count toward `max_sessions`.
+        /// The subset of `unreachable_gateways` that is down. Their sessions do not count toward `max_sessions`.
         down_gateways: Vec<Revision>,
-        /// Those of `sessions` that have `SessionInfo::has_no_advisory_lock`.
+        /// The subset of `sessions` that has `SessionInfo::has_no_advisory_lock`.
         sessions_without_locks: Vec<SessionId>,
     },
     /// The HTTP response to a forwarded call.
@@ -291,7 +291,7 @@ pub struct StoreEvidence {
     /// LSNs that were sealed or trimmed lately.
     pub recent_uploads: Vec<(DatabaseId, Lsn)>,
     pub page_servers: Vec<Peer>,
-    /// Those of `page_servers` that get writes.
+    /// The subset of `page_servers` that gets writes.
     pub up_page_servers: Vec<NodeId>,
     /// The databases whose tombstones were written last.
     pub recent_deletions: Vec<DatabaseId>,

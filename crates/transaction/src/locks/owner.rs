@@ -52,9 +52,9 @@ pub(super) struct Wait {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Owner {
-    /// Those of the kinds `Transaction` and `Optional`, in order. An optional one may have been revoked.
+    /// The acquisitions of the kinds `Transaction` and `Optional`, in order. An optional one may have been revoked.
     pub acquisitions: Vec<Acquisition>,
-    /// Those of the kind `Predicted`.
+    /// The acquisitions of the kind `Predicted`.
     pub predictions: Vec<Acquisition>,
     pub session_lock_count: usize,
     /// The number of `acquisitions` before the current statement.

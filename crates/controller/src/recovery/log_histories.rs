@@ -1,7 +1,7 @@
 //! Compares the surviving logs of a restore with the history that was committed.
 //!
 //! An acceptor that missed an election may have records that it discarded. The object store's
-//! [record](super::term_records) of the election shows that, and so does a commit that a page server has ingested.
+//! record of the election shows that, and so does a commit that a page server has ingested.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,10 +12,9 @@ use tenure_protocol::messages::append::LogExtent;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::{ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Role};
 
-use super::inventory::MAX_CONCURRENT_CALL_COUNT;
-use super::{Controller, InventoryError, StoreEndpoint};
+use super::{Inventory, RestoreError};
 use crate::catalog::{Catalog, RestoredDatabase};
-use crate::planner::Inventory;
+use crate::driver::{Controller, MAX_CONCURRENT_CALL_COUNT, StoreEndpoint};
 
 impl Controller {
     /// `inventory` must have its logs and indexes. It changes no acceptor.
@@ -23,7 +22,7 @@ impl Controller {
         &self,
         store: &StoreEndpoint,
         inventory: &mut Inventory,
-    ) -> Result<(), InventoryError> {
+    ) -> Result<(), RestoreError> {
         let mut ids = Vec::from_iter(inventory.logs.keys().copied());
         ids.retain(|id| {
             let mut logs = inventory.logs[id].iter();
@@ -39,7 +38,7 @@ impl Controller {
         for (id, history) in histories {
             for acceptor in inventory.list_outdated_holders(id, &history) {
                 let Some(extent) = self.fetch_log_extent(&acceptor, id).await else {
-                    return Err(InventoryError::SilentAcceptor(acceptor));
+                    return Err(RestoreError::SilentAcceptor(acceptor));
                 };
                 let lsn = extent.find_resume_lsn(&history);
                 inventory.omit_discarded_records(acceptor, id, extent, lsn);
@@ -53,7 +52,7 @@ impl Controller {
         &self,
         store: &StoreEndpoint,
         inventory: &mut Inventory,
-    ) -> Result<(), InventoryError> {
+    ) -> Result<(), RestoreError> {
         let mut logs = Vec::new();
         for &id in inventory.logs.keys() {
             let mut holders = inventory.list_logs(id);
@@ -101,7 +100,7 @@ impl Controller {
         page_server: &StoreEndpoint,
         acceptor: &NodeId,
         (id, epoch, max_lsn): (DatabaseId, Epoch, Lsn),
-    ) -> Result<Option<Lsn>, InventoryError> {
+    ) -> Result<Option<Lsn>, RestoreError> {
         let extract_commit = |response| match response {
             PageServerResponse::IngestedCommit(commit) => Some(commit),
             _ => None,
@@ -121,7 +120,7 @@ impl Controller {
                 Ok((!record.is_committed && record.timestamp_us != timestamp_us).then_some(lsn))
             }
             Some(_) => Ok(None),
-            None => Err(InventoryError::SilentAcceptor(acceptor.clone())),
+            None => Err(RestoreError::SilentAcceptor(acceptor.clone())),
         }
     }
 
@@ -129,7 +128,7 @@ impl Controller {
     pub(super) async fn find_announced_epochs(
         &self,
         inventory: &mut Inventory,
-    ) -> Result<(), InventoryError> {
+    ) -> Result<(), RestoreError> {
         let find_lagging_log = |id: &DatabaseId| {
             let ((acceptor, log), index) = (
                 *inventory.list_logs(*id).first()?,
@@ -150,11 +149,11 @@ impl Controller {
     async fn fetch_log_extents(
         &self,
         logs: Vec<(NodeId, DatabaseId)>,
-    ) -> Result<Vec<(NodeId, DatabaseId, LogExtent)>, InventoryError> {
+    ) -> Result<Vec<(NodeId, DatabaseId, LogExtent)>, RestoreError> {
         let fetch_extent = |(acceptor, id): (NodeId, DatabaseId)| async move {
             match self.fetch_log_extent(&acceptor, id).await {
                 Some(extent) => Ok((acceptor, id, extent)),
-                None => Err(InventoryError::SilentAcceptor(acceptor)),
+                None => Err(RestoreError::SilentAcceptor(acceptor)),
             }
         };
         stream::iter(logs)
@@ -170,12 +169,12 @@ impl Controller {
         epoch: Epoch,
         inventory: &Inventory,
         databases: &[RestoredDatabase],
-    ) -> Result<(), InventoryError> {
+    ) -> Result<(), RestoreError> {
         let restored_ids = BTreeSet::from_iter(databases.iter().map(|it| it.id));
         for (acceptor, id, lsn) in &inventory.truncations {
             let request = AcceptorRequest::TruncateFencedLog((*id, epoch.get_first_term(), *lsn));
             if restored_ids.contains(id) && self.call_acceptor(acceptor, request).await.is_none() {
-                return Err(InventoryError::SilentAcceptor(acceptor.clone()));
+                return Err(RestoreError::SilentAcceptor(acceptor.clone()));
             }
         }
         Ok(())

@@ -11,8 +11,7 @@ use tenure_protocol::Role;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tokio::time::timeout;
 
-use super::inventory::MAX_CONCURRENT_CALL_COUNT;
-use super::{Controller, InventoryError, StoreEndpoint};
+use crate::driver::{Controller, MAX_CONCURRENT_CALL_COUNT, StoreEndpoint, StoreError};
 
 const MAX_SECONDARY_COUNT: usize = 31;
 const SECONDARY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -26,7 +25,7 @@ impl Controller {
         keys: Vec<K>,
         build_request: impl Fn(K) -> PageServerRequest,
         extract_result: fn(PageServerResponse) -> Option<T>,
-    ) -> Result<C, InventoryError> {
+    ) -> Result<C, StoreError> {
         let mut secondaries = self.list_secondary_endpoints(store);
         secondaries.truncate(MAX_SECONDARY_COUNT.min(keys.len() / MAX_CONCURRENT_CALL_COUNT));
         let (pending_keys, results) = (Mutex::new(keys), Mutex::new(Vec::new()));
@@ -34,13 +33,13 @@ impl Controller {
         let send_query = async |endpoint: &StoreEndpoint, key: K| {
             let result = (self.query_store(endpoint, build_request(key), extract_result)).await?;
             results.lock().push((key, result));
-            Ok::<_, InventoryError>(())
+            Ok::<_, StoreError>(())
         };
         let run_primary_worker = async || {
             while let Some(key) = take_key() {
                 send_query(store, key).await?;
             }
-            Ok::<_, InventoryError>(())
+            Ok::<_, StoreError>(())
         };
         let failure_flags = Vec::from_iter(secondaries.iter().map(|_| AtomicBool::new(false)));
         let run_secondary_worker = async |index: usize| {

@@ -5,37 +5,25 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
-use axum::body::Body;
-use axum::extract::State;
-use axum::http::StatusCode;
-use futures::StreamExt;
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::{Build, ClusterVersion, DatabaseId, Epoch, NodeId, Peer, Revision, Role};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
-use super::backup::{Backup, MAX_BACKUP_SIZE, require_leadership};
-use super::databases::{RETENTION_RANGE_MS, build_new_database};
-use super::error::build_body_size_error;
-use super::{ApiError, ApiResult, parse_body};
-use crate::catalog::{Catalog, CatalogError, Command, RestoreStep, RestoredDatabase};
-use crate::driver::{Controller, InventoryError, StoreEndpoint};
-use crate::planner::{
-    DamagedDatabase, Inventory, Restoration, place_restored_databases, plan_restoration,
-};
+use super::{Backup, DamagedDatabase, Inventory, Restoration, RestoreError, plan_restoration};
+use crate::catalog::{Catalog, CatalogError, Command, NewDatabase, RestoreStep, RestoredDatabase};
+use crate::driver::{Controller, StoreEndpoint};
+use crate::planner::place_restored_databases;
 use crate::requests::RequestError;
 
 /// A step ends at this many databases, or at one that refers to objects of another.
 const DATABASES_PER_STEP: usize = 1024;
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_REPORTED_DAMAGE_COUNT: usize = 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct RestoreBody {
+pub(crate) struct RestoreRequest {
     backup: Backup,
     #[serde(default)]
     acceptors: Vec<NodeId>,
@@ -47,27 +35,39 @@ pub(super) struct RestoreBody {
     trust_disks: bool,
 }
 
-/// A restore that fails leaves the catalog closed to everything but another restore.
-pub(super) async fn restore_backup(
-    State(controller): State<Arc<Controller>>,
-    body: Body,
-) -> ApiResult<Json<Value>> {
-    let body = read_body(body).await?;
-    require_leadership(&controller).await?;
+#[derive(Serialize)]
+pub(crate) struct RestoreReport {
+    epoch: Epoch,
+    /// The fenced acceptors.
+    acceptors: Vec<NodeId>,
+    database_count: usize,
+    recovered_databases: Vec<String>,
+    deleted_databases: Vec<String>,
+    skipped_databases: Vec<String>,
+    dependent_databases: Vec<String>,
+}
+
+/// A database that the backup lacks gets the settings of `template`. A restore that fails leaves the
+/// catalog closed to everything but another restore.
+pub(crate) async fn restore_catalog(
+    controller: &Arc<Controller>,
+    request: RestoreRequest,
+    template: &NewDatabase,
+) -> Result<RestoreReport, RestoreError> {
     let Ok(_guard) = controller.restore_lock.try_lock() else {
-        return Err(ApiError::unavailable("another restore is running"));
+        return Err(RestoreError::ConcurrentRestore);
     };
     let prepare = async {
-        let result = prepare_restore(&controller, body).await;
+        let result = prepare_restore(controller, request, template).await;
         if result.is_err() && controller.read_catalog(Catalog::is_restoring) {
             controller.require_running_acceptors().await?;
         }
         result
     };
-    let prepared = poll_blocking(controller.run_in_term(prepare)).await??;
-    finish_restore(&controller, prepared.epoch, prepared.fenced_acceptors).await?;
-    tracing::warn!(epoch = %prepared.epoch, "restored the catalog");
-    Ok(Json(prepared.response))
+    let report = poll_blocking(controller.run_in_term(prepare)).await??;
+    finish_restore(controller, report.epoch, report.acceptors.clone()).await?;
+    tracing::warn!(epoch = %report.epoch, "restored the catalog");
+    Ok(report)
 }
 
 /// Moves the runtime's other tasks, such as Raft's heartbeats, to another thread during each poll of `future`.
@@ -76,38 +76,17 @@ async fn poll_blocking<T>(future: impl Future<Output = T>) -> T {
     poll_fn(|context| block_in_place(|| future.as_mut().poll(context))).await
 }
 
-async fn read_body(body: Body) -> ApiResult<RestoreBody> {
-    let (mut stream, mut chunks, mut size) = (body.into_data_stream(), Vec::new(), 0);
-    while let Some(chunk) = stream.next().await {
-        let chunk =
-            chunk.map_err(|error| ApiError::invalid(format!("cannot read the body: {error}")))?;
-        size += chunk.len();
-        if size > MAX_BACKUP_SIZE {
-            return Err(build_body_size_error(MAX_BACKUP_SIZE));
-        }
-        chunks.push(chunk);
-    }
-    block_in_place(move || parse_body(&chunks.concat()))
-}
-
-/// A restore that lacks only its last step.
-struct PreparedRestore {
-    epoch: Epoch,
-    fenced_acceptors: Vec<NodeId>,
-    response: Value,
-}
-
 /// The last step can commit although its proposal fails in an election or times out. The local
 /// catalog shows that, on a follower too.
 async fn finish_restore(
     controller: &Arc<Controller>,
     epoch: Epoch,
     fenced_acceptors: Vec<NodeId>,
-) -> ApiResult<()> {
+) -> Result<(), RestoreError> {
     tenure_node::wait_at_failpoint("before-restore-finish").await;
     if let Err(error) = controller.check_no_late_acceptor(&fenced_acceptors) {
         controller.require_running_acceptors().await?;
-        return Err(error.into());
+        return Err(error);
     }
     let command = Command::Restore(epoch, RestoreStep::Finish { fenced_acceptors });
     let error = match controller.propose_command(command).await {
@@ -120,22 +99,20 @@ async fn finish_restore(
     let deadline = Instant::now() + OUTCOME_TIMEOUT;
     while !controller.read_catalog(is_finished) {
         if !matches!(timeout_at(deadline, revisions.changed()).await, Ok(Ok(()))) {
-            return Err(ApiError::unavailable(format!(
-                "the outcome of the restore's last step is unknown: {error}. Repeat the restore \
-                 unless `tenure db list` shows the databases"
-            )));
+            return Err(RestoreError::UnknownOutcome(error));
         }
     }
     Ok(())
 }
 
-/// Between its calls it computes for a time that grows with the database count.
+/// Runs every step but the last. Between its calls it computes for a time that grows with the database count.
 async fn prepare_restore(
     controller: &Arc<Controller>,
-    body: RestoreBody,
-) -> ApiResult<PreparedRestore> {
-    let (backup, backup_id) = body.backup.decode_catalog()?;
-    drop(body.backup);
+    request: RestoreRequest,
+    template: &NewDatabase,
+) -> Result<RestoreReport, RestoreError> {
+    let (backup, backup_id) = request.backup.decode_catalog()?;
+    drop(request.backup);
     if !controller.read_catalog(Catalog::is_empty) {
         return Err(CatalogError::NotEmpty.into());
     }
@@ -148,20 +125,17 @@ async fn prepare_restore(
         return Err(CatalogError::VersionRequired { actual, required }.into());
     }
     // Nothing reveals a silent acceptor that is not in the backup, and it may hold the newest commits.
-    let mut acceptors = body.acceptors;
+    let mut acceptors = request.acceptors;
     if acceptors.is_empty() {
         let nodes = backup.get_nodes().iter_role(Role::Acceptor);
-        return Err(ApiError::invalid(format!(
-            "list every acceptor that still exists with --acceptors, including any that was added \
-             after the backup, which has {}",
-            Vec::from_iter(nodes.map(|node| node.get_id().as_str())).join(",")
-        )));
+        let ids = nodes.map(|node| node.get_id().to_string());
+        return Err(RestoreError::NoAcceptorList(ids.collect()));
     }
 
     let backup_nodes = backup
         .get_nodes()
         .iter()
-        .filter(|_| !body.ignore_backup_nodes);
+        .filter(|_| !request.ignore_backup_nodes);
     let backup_nodes = Vec::from_iter(backup_nodes.cloned());
     let cluster_id = backup_id.cluster_id;
     let started_at = Instant::now();
@@ -214,11 +188,7 @@ async fn prepare_restore(
     let inventory = controller.collect_inventory(epoch, &acceptors, &store, &backup);
     let (inventory, fenced_acceptors) = inventory.await?;
     (controller.restore_acceptor_records(epoch, &store, &inventory, &backup)).await?;
-    // Nobody learns this password. The retention is the longest, since the real one is unknown.
-    let template = json!({"name": "recovered", "retention_ms": RETENTION_RANGE_MS.end()});
-    let template = serde_json::from_value(template).map_err(ApiError::unavailable)?;
-    let (_, template) = build_new_database(controller, template, None).await?;
-    let restoration = plan_restoration(&backup, &inventory, &template);
+    let restoration = plan_restoration(&backup, &inventory, template);
     let dependent_names = restoration.list_dependent_names();
     let Restoration {
         mut databases,
@@ -226,8 +196,8 @@ async fn prepare_restore(
         damaged_databases,
         skipped_pins,
     } = restoration;
-    report_damage(&damaged_databases, body.skip_damaged)?;
-    if !body.trust_disks {
+    report_damage(&damaged_databases, request.skip_damaged)?;
+    if !request.trust_disks {
         // A late process may have the disk that is missing.
         controller.check_no_late_acceptor(&fenced_acceptors)?;
         controller.check_disks_are_recorded(&inventory, &backup, &databases)?;
@@ -263,7 +233,7 @@ async fn prepare_restore(
     for command in defaults.into_iter().flatten() {
         controller.propose_command(command).await?;
     }
-    let ignores_nodes = body.ignore_backup_nodes;
+    let ignores_nodes = request.ignore_backup_nodes;
     (controller.update_restore_test_records(&store, &inventory, &databases, epoch, ignores_nodes))
         .await?;
 
@@ -277,21 +247,16 @@ async fn prepare_restore(
                 && database.lineage.successor.is_none()
                 && has_known_name(database) == is_in_backup
         });
-        Vec::from_iter(databases.map(|database| &database.definition.name))
+        Vec::from_iter(databases.map(|database| database.definition.name.clone()))
     };
-    let response = json!({
-        "epoch": epoch,
-        "acceptors": fenced_acceptors,
-        "database_count": list_names(false, true).len(),
-        "recovered_databases": list_names(false, false),
-        "deleted_databases": list_names(true, true),
-        "skipped_databases": Vec::from_iter(damaged_databases.iter().map(|damaged| &damaged.name)),
-        "dependent_databases": dependent_names,
-    });
-    Ok(PreparedRestore {
+    Ok(RestoreReport {
         epoch,
-        fenced_acceptors,
-        response,
+        acceptors: fenced_acceptors,
+        database_count: list_names(false, true).len(),
+        recovered_databases: list_names(false, false),
+        deleted_databases: list_names(true, true),
+        skipped_databases: Vec::from_iter(damaged_databases.into_iter().map(|it| it.name)),
+        dependent_databases: dependent_names,
     })
 }
 
@@ -329,55 +294,30 @@ fn check_majorities(
     inventory: &Inventory,
     backup: &Catalog,
     databases: &[RestoredDatabase],
-) -> ApiResult<()> {
+) -> Result<(), RestoreError> {
     let has_log = |id: &DatabaseId| {
         (inventory.list_logs(*id).iter()).any(|(acceptor, _)| inventory.has_complete_disk(acceptor))
     };
     let has_survivor = inventory.logs.keys().any(has_log) || inventory.has_surviving_disk(backup);
     let lost = inventory.list_lost_acceptors(backup);
     let uncertain = (databases.iter()).filter(|it| inventory.lacks_majority(backup, &lost, it));
-    let names = Vec::from_iter(uncertain.map(|it| it.definition.name.as_str()));
+    let names = Vec::from_iter(uncertain.map(|it| it.definition.name.clone()));
     if names.is_empty() || !has_survivor {
         return Ok(());
     }
     tracing::error!(?names, "databases may lack a majority of their acceptors");
-    Err(ApiError::unavailable(format!(
-        "databases that may lack a majority of their acceptors: {}, such as {}. They can lose their \
-         newest commits, and get transactions that had failed. The acceptors known to be absent or \
-         empty are [{}]. Start each acceptor that still exists on the disk that it last ran on, or \
-         accept that with --trust-disks. The leader's log lists all",
-        names.len(),
-        names[..names.len().min(MAX_REPORTED_DAMAGE_COUNT)].join(", "),
-        Vec::from_iter(lost.ids.iter().map(|id| id.as_str())).join(", "),
-    )))
+    Err(RestoreError::MissingMajority {
+        names,
+        lost_acceptors: Vec::from_iter(lost.ids.iter().map(ToString::to_string)),
+    })
 }
 
-fn report_damage(databases: &[DamagedDatabase], may_skip: bool) -> ApiResult<()> {
+fn report_damage(databases: &[DamagedDatabase], may_skip: bool) -> Result<(), RestoreError> {
     for database in databases {
         tracing::error!("cannot restore {database}");
     }
     if may_skip || databases.is_empty() {
         return Ok(());
     }
-    let examples = databases.iter().take(MAX_REPORTED_DAMAGE_COUNT);
-    let message = format!(
-        "databases with missing or damaged objects: {}. {}. Put the objects back and repeat the \
-         restore, or pass --skip-damaged to restore the other databases. The leader's log lists all",
-        databases.len(),
-        Vec::from_iter(examples.map(ToString::to_string)).join("; "),
-    );
-    Err(ApiError::new(
-        StatusCode::CONFLICT,
-        "databases_damaged",
-        message,
-    ))
-}
-
-impl From<InventoryError> for ApiError {
-    fn from(error: InventoryError) -> Self {
-        match error {
-            InventoryError::Request(error) => error.into(),
-            error => Self::unavailable(error),
-        }
-    }
+    Err(RestoreError::DamagedDatabases(databases.to_vec()))
 }

@@ -6,9 +6,9 @@
 use tenure_protocol::Epoch;
 use tenure_protocol::messages::page_server::{AccessRecord, PageServerRequest, PageServerResponse};
 
-use super::{Controller, InventoryError, StoreEndpoint};
+use super::{Inventory, RestoreError};
 use crate::catalog::{Catalog, RestoredDatabase};
-use crate::planner::Inventory;
+use crate::driver::{Controller, StoreEndpoint};
 
 impl Controller {
     /// `inventory` must have its logs and disks.
@@ -17,7 +17,7 @@ impl Controller {
         store: &StoreEndpoint,
         backup: &Catalog,
         inventory: &mut Inventory,
-    ) -> Result<(), InventoryError> {
+    ) -> Result<(), RestoreError> {
         let extract_epochs = |response| match response {
             PageServerResponse::RestoreTestEpochs(epochs) => Some(epochs),
             _ => None,
@@ -45,7 +45,7 @@ impl Controller {
         databases: &[RestoredDatabase],
         epoch: Epoch,
         ignores_backup_nodes: bool,
-    ) -> Result<(), InventoryError> {
+    ) -> Result<(), RestoreError> {
         let mut epochs = inventory.restore_test_epochs.clone();
         if let Some(abandoned_epoch) = inventory.abandoned_epoch {
             self.supersede_records(store, databases, epoch).await?;
@@ -56,7 +56,7 @@ impl Controller {
             return Ok(());
         }
         let request = PageServerRequest::WriteRestoreTestEpochs(epochs);
-        self.query_store(store, request, |_| Some(())).await
+        Ok(self.query_store(store, request, |_| Some(())).await?)
     }
 
     async fn supersede_records(
@@ -64,7 +64,7 @@ impl Controller {
         store: &StoreEndpoint,
         databases: &[RestoredDatabase],
         epoch: Epoch,
-    ) -> Result<(), InventoryError> {
+    ) -> Result<(), RestoreError> {
         let ids = (self.list_stored_ids(store, PageServerRequest::ListAccessRecords(()))).await?;
         let has_record = |database: &&RestoredDatabase| {
             !database.log.is_deleted() && ids.binary_search(&database.id).is_ok()
@@ -88,6 +88,6 @@ impl Controller {
                 .into_iter()
                 .map(PageServerRequest::WriteAcceptorRecord),
         );
-        self.write_to_store(store, requests).await
+        Ok(self.write_to_store(store, requests).await?)
     }
 }

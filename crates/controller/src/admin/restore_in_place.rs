@@ -1,4 +1,4 @@
-//! Restores databases in place, and undeletes them. `catalog/replacement.rs` describes the steps.
+//! Restores databases in place, and undeletes them. `catalog/restore_in_place.rs` describes the steps.
 
 use std::sync::Arc;
 

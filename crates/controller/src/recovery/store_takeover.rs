@@ -12,11 +12,11 @@ use tenure_protocol::{CatalogId, NodeId, Peer, Role, StoreOwner};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Controller;
-use super::inventory::{InventoryError, NODE_TIMEOUT, PROBE_TIMEOUT, StoreEndpoint, iter_peers};
+use super::RestoreError;
+use super::fencing::{NODE_TIMEOUT, PROBE_TIMEOUT, iter_peers};
 use crate::catalog::{Catalog, CatalogError, NodeEntry};
+use crate::driver::{Controller, StoreEndpoint, StoreError};
 use crate::planner::check_backup_store;
-use crate::requests::RequestError;
 
 const STORE_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -37,7 +37,7 @@ impl Controller {
         backup_id: CatalogId,
         nodes: &[NodeEntry],
         acceptors: &[NodeId],
-    ) -> Result<(Peer, StoreOwner), InventoryError> {
+    ) -> Result<(Peer, StoreOwner), RestoreError> {
         self.check_catalog_is_lost(backup_id.cluster_id, nodes)
             .await?;
         wait_at_failpoint("restore-checked").await;
@@ -69,7 +69,7 @@ impl Controller {
         &self,
         cluster_id: u64,
         nodes: &[NodeEntry],
-    ) -> Result<(), InventoryError> {
+    ) -> Result<(), RestoreError> {
         let own_id = self.read_catalog(Catalog::get_id);
         let check_controller = async |peer: Peer| {
             let call = (None, ControllerRequest::GetCatalogId);
@@ -77,7 +77,7 @@ impl Controller {
                 Ok(Ok(ControllerResponse::CatalogId(id)))
                     if id.cluster_id == cluster_id && Some(id) != own_id =>
                 {
-                    Err(InventoryError::ClusterRunning(peer.address.into()))
+                    Err(RestoreError::ClusterRunning(peer.address.into()))
                 }
                 _ => Ok(()),
             }
@@ -93,7 +93,7 @@ impl Controller {
         backup: &Catalog,
         backup_id: CatalogId,
         nodes: &[NodeEntry],
-    ) -> Result<FoundStore, InventoryError> {
+    ) -> Result<FoundStore, RestoreError> {
         let describe_store = async |peer: Peer| {
             let request = PageServerRequest::DescribeStore;
             let result = match self.call_page_server(&peer, &request, NODE_TIMEOUT).await {
@@ -135,8 +135,8 @@ impl Controller {
                     });
                 }
                 None if Instant::now() < deadline => sleep(STORE_SEARCH_INTERVAL).await,
-                None if problems.is_empty() => return Err(InventoryError::NoPageServer),
-                None => return Err(InventoryError::NoObjectStore(problems)),
+                None if problems.is_empty() => return Err(StoreError::NoPageServer.into()),
+                None => return Err(RestoreError::NoObjectStore(problems)),
             }
         }
     }
@@ -148,7 +148,7 @@ impl Controller {
         store: &FoundStore,
         backup_id: CatalogId,
         nodes: &[NodeEntry],
-    ) -> Result<StoreOwner, InventoryError> {
+    ) -> Result<StoreOwner, RestoreError> {
         let probe_node = async |peer: Peer| self.send_probe(&peer).await?.incarnation;
         let probes = Vec::from_iter(nodes.iter().map(NodeEntry::get_peer).map(probe_node));
         let incarnations = join_all(probes).await.into_iter().flatten();
@@ -168,13 +168,13 @@ impl Controller {
         let catalog = self.read_catalog(|catalog| catalog.is_empty().then(|| catalog.get_id()));
         let endpoint = StoreEndpoint {
             page_server: store.page_server.clone(),
-            catalog: catalog.ok_or(RequestError::from(CatalogError::NotEmpty))?,
+            catalog: catalog.ok_or(CatalogError::NotEmpty)?,
         };
-        self.query_store(&endpoint, request, |response| match response {
+        let extract_owner = |response| match response {
             PageServerResponse::Owner(owner) => Some(owner),
             _ => None,
-        })
-        .await
+        };
+        Ok(self.query_store(&endpoint, request, extract_owner).await?)
     }
 }
 
@@ -184,7 +184,7 @@ async fn check_ports_are_closed(
     page_servers: Vec<Peer>,
     upgraded_peers: &[Peer],
     backup_id: CatalogId,
-) -> Result<(), InventoryError> {
+) -> Result<(), RestoreError> {
     for peer in page_servers {
         let result = timeout(PROBE_TIMEOUT, TcpStream::connect(peer.address.as_str())).await;
         let is_stopped = upgraded_peers.iter().any(|it| it.address == peer.address)
@@ -194,10 +194,7 @@ async fn check_ports_are_closed(
                 catalog: backup_id,
                 store_id: backup_id.cluster_id,
             };
-            return Err(InventoryError::UnownedStoreInUse(
-                peer.address.into(),
-                owner,
-            ));
+            return Err(RestoreError::UnownedStoreInUse(peer.address.into(), owner));
         }
     }
     Ok(())
@@ -231,6 +228,6 @@ mod tests {
         let _listener = socket.listen(2).unwrap();
         (check_ports_are_closed(peers.clone(), &peers, id).await).unwrap();
         let result = check_ports_are_closed(peers, &[], id).await;
-        assert!(matches!(result, Err(InventoryError::UnownedStoreInUse(..))));
+        assert!(matches!(result, Err(RestoreError::UnownedStoreInUse(..))));
     }
 }
