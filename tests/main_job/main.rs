@@ -12,6 +12,7 @@ mod isolation_settings;
 mod lifecycle;
 mod limit_settings;
 mod notifications;
+mod pending_writers;
 mod routines;
 mod sequences;
 mod session_settings;

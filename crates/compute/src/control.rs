@@ -34,17 +34,16 @@ pub async fn serve_controller(shard: &Shard, incoming: Incoming) {
 
 fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
     match request {
-        ComputeRequest::Start(spec) => {
-            let id = spec.location.id;
-            if shard.get_writer(id).is_none() {
-                if Some(spec.node_incarnation) != shard.context.node.get_incarnation()
-                    || shard.tombstones.borrow().contains(id)
-                {
-                    return ComputeResponse::Unknown;
-                }
-                shard.context.node.bind_to_cluster();
-                shard.start_writer(*spec);
+        ComputeRequest::Start(spec) => match shard.ensure_writer(*spec) {
+            Some(writer) => {
+                writer.handle.queue_turn();
+                ComputeResponse::Done
             }
+            None => ComputeResponse::Unknown,
+        },
+        ComputeRequest::CreateWriters(specs) => {
+            let writers = specs.into_iter().filter_map(|it| shard.ensure_writer(it));
+            writers.for_each(|writer| writer.limit_pending_time());
             ComputeResponse::Done
         }
         ComputeRequest::TakeLoad => ComputeResponse::Load(take_shard_load(shard)),

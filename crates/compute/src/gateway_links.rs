@@ -70,7 +70,10 @@ impl GatewayLinks {
         }
         self.senders.borrow_mut().remove(&link);
         for writer in directory.list_writers() {
-            writer.update(|machine, now| machine.handle_link_closed(link, now));
+            // An event would start a pending writer.
+            if writer.get_machine().has_link(link) {
+                writer.update(|machine, now| machine.handle_link_closed(link, now));
+            }
         }
     }
 }

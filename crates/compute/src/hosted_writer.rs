@@ -8,7 +8,7 @@ use futures::FutureExt;
 use tenure_consensus::writer::{Action, Timestamp};
 use tenure_engine::{BlockReason, Database};
 use tenure_node::wait_at_failpoint;
-use tenure_protocol::messages::compute_control::{Blocker, WriterSpec};
+use tenure_protocol::messages::compute_control::{Blocker, MAX_PENDING_TIME, WriterSpec};
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::handoff::CandidateMessage;
 use tenure_protocol::messages::session::{PinReason, WriterMessage};
@@ -22,6 +22,10 @@ use crate::execution::{Credits, start_executions};
 use crate::handoff::{Candidacy, HostedFeed};
 use crate::storage::WriterStorage;
 use crate::writer_handle::WriterHandle;
+
+/// Pending writers start at this many different times, so that a batch does not start at once.
+const PENDING_TIME_COUNT: u64 = 10_000;
+const PENDING_TIME_STEP: Duration = Duration::from_millis(1);
 
 pub struct HostedWriter {
     pub handle: Rc<WriterHandle>,
@@ -65,6 +69,16 @@ impl HostedWriter {
     pub fn collect_usage(&self) {
         if let Some(change) = self.storage.load_meter.take_usage(&self.handle) {
             (self.context.usage.borrow_mut()).add_change(self.handle.database, change);
+        }
+    }
+
+    /// Ensures a turn by [`MAX_PENDING_TIME`].
+    pub fn limit_pending_time(&self) {
+        if self.timer.get().is_none() {
+            let (id, scheduler) = (self.handle.id, &self.context.scheduler);
+            let delay = MAX_PENDING_TIME - PENDING_TIME_STEP * (id.0 % PENDING_TIME_COUNT) as u32;
+            self.timer.set(Some(scheduler.get_time() + delay));
+            scheduler.set_timer(id, None, self.timer.get());
         }
     }
 

@@ -37,13 +37,25 @@ impl Shard {
         }
     }
 
-    pub fn start_writer(&self, spec: WriterSpec) {
-        tracing::debug!(database = %spec.database, writer = %spec.location.id, "starting a writer");
+    /// Creates the writer unless it exists. It does nothing until its first turn. Returns `None` if the
+    /// node has restarted or has dropped the writer, whose term must not reach a second instance.
+    pub fn ensure_writer(&self, spec: WriterSpec) -> Option<Rc<HostedWriter>> {
+        let (id, node) = (spec.location.id, &self.context.node);
+        if let Some(writer) = self.get_writer(id) {
+            return Some(writer);
+        }
+        if Some(spec.node_incarnation) != node.get_incarnation()
+            || self.tombstones.borrow().contains(id)
+        {
+            return None;
+        }
+        node.bind_to_cluster();
+        tracing::debug!(database = %spec.database, writer = %id, "creating a writer");
         metrics::gauge!(WRITER_GAUGE).increment(1);
         let writer = Rc::new(HostedWriter::new(&self.context, spec));
         self.context.directory.insert_writer(&writer.handle);
-        writer.handle.queue_turn();
-        self.writers.borrow_mut().insert(writer.handle.id, writer);
+        self.writers.borrow_mut().insert(id, Rc::clone(&writer));
+        Some(writer)
     }
 
     pub fn get_writer(&self, id: WriterId) -> Option<Rc<HostedWriter>> {

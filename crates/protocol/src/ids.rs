@@ -58,7 +58,7 @@ define_counter! {
 
 define_counter! {
     /// Identifies one in-memory instance of a database on a compute node. Unique across the cluster
-    /// and never reused. A writer keeps its id when it re-elects at a newer term.
+    /// and increasing. A writer keeps its id when it re-elects at a newer term.
     WriterId
 }
 

@@ -49,6 +49,9 @@ define_events! {
     ReelectedInPlace,
     WriterGaveUp,
     FailedOver,
+    FailedOverInBatch,
+    /// A gateway started a writer that the controller had only created.
+    PendingWriterWatched,
     WriterStopped,
     StopAbandoned,
     GatewaysPolled,

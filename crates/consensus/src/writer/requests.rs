@@ -84,6 +84,10 @@ impl Writer {
         }
     }
 
+    pub fn has_link(&self, link: LinkId) -> bool {
+        self.sessions.links.contains_key(&link)
+    }
+
     /// Rolls back the link's transactions, so that a silent gateway cannot keep the write lock.
     pub fn handle_link_closed(&mut self, link: LinkId, now: Timestamp) {
         let Some(holder) = self.sessions.links.remove(&link).flatten() else {

@@ -15,8 +15,8 @@ use tenure_protocol::{
 
 use super::logins::MAX_LOGIN_COUNT;
 use super::{
-    Cleanup, HandoffRequest, Health, HistoryCommand, LinkFaults, Placement, ProposalTime,
-    RestoreStep, ShardUsage,
+    Cleanup, FailoverBatch, HandoffRequest, Health, HistoryCommand, LinkFaults, Placement,
+    ProposalTime, RestoreStep, ShardUsage,
 };
 
 /// What the Raft log stores for one command.
@@ -97,6 +97,8 @@ pub enum Command {
     RaiseVersion(ClusterVersion),
     /// Ignores a report that is recorded, or is from a node's former incarnation.
     RecordUsage(Vec<ShardUsage>),
+    /// Unlike other commands, it takes effect on some entries even if others refuse it.
+    FailOverWriters(FailoverBatch),
 }
 
 /// Ignored unless `incarnation` is the node's current one.

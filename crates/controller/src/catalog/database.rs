@@ -145,6 +145,8 @@ pub enum HandoffState {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Handoff {
     pub id: HandoffId,
+    /// As of the request. The id of each candidate is at least `id` plus this.
+    pub writer_id_offset: u64,
     pub request: HandoffRequest,
     /// The database's size once the handoff completes.
     pub size: Size,

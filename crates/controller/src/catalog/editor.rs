@@ -18,6 +18,7 @@ pub(super) struct Editor<'a> {
     pub nodes: &'a Nodes,
     pub chooser: NodeChooser<'a>,
     pub revision: Revision,
+    pub writer_id_offset: u64,
     pub version: ClusterVersion,
     pub time_us: u64,
     pub database: Database,
@@ -158,7 +159,7 @@ impl Editor<'_> {
     }
 
     pub fn get_new_writer_id(&self) -> WriterId {
-        WriterId(self.revision.0)
+        WriterId(self.revision.0 + self.writer_id_offset)
     }
 
     /// The only source of grants. The caller records the grant with exactly one instance.

@@ -32,6 +32,7 @@ impl Handoff {
         let assignment = database.get_assignment();
         Ok(Self {
             id: HandoffId(0),
+            writer_id_offset: 0,
             size: resolve_size(&request, nodes, database)?,
             request,
             state: HandoffState::InProgress,
@@ -101,6 +102,7 @@ impl Editor<'_> {
         }
         let mut handoff = Handoff {
             id: HandoffId(self.revision.0),
+            writer_id_offset: self.writer_id_offset,
             requested_at_us: self.time_us,
             ..Handoff::from_request(request, self.nodes, &self.database)?
         };
@@ -235,7 +237,7 @@ impl Editor<'_> {
 
     fn find_handoff_to(&mut self, candidate: WriterId) -> Option<&mut Handoff> {
         let mut handoffs = self.database.handoffs.iter_mut().rev();
-        handoffs.find(|handoff| handoff.id.0 <= candidate.0)
+        handoffs.find(|handoff| handoff.id.0 + handoff.writer_id_offset <= candidate.0)
     }
 
     pub(super) fn cancel_handoff(&mut self, id: HandoffId) -> EditResult {

@@ -15,6 +15,7 @@ mod database;
 mod database_table;
 mod deletion;
 mod editor;
+mod failover_batches;
 mod handoff;
 mod history;
 mod legacy_placement;
@@ -58,6 +59,7 @@ pub use database::{
 };
 use database_table::DatabaseTable;
 use editor::Editor;
+pub use failover_batches::{FailoverBatch, FailoverGroup};
 pub use history::{Creation, History, HistoryCommand};
 pub use links::{Connectivity, LinkFault, LinkFaults};
 pub(crate) use links::{grade_alternative, grade_current, grade_majority};
@@ -71,6 +73,8 @@ pub use usage::{ShardUsage, Usage, UsageClock};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalog {
     revision: Revision,
+    /// A new writer's id is its revision plus this number of writers that batches have created.
+    writer_id_offset: u64,
     time_us: u64,
     /// The nonce of the first registration, which tells this catalog from one that started over.
     cluster_id: Option<u64>,
@@ -201,6 +205,10 @@ impl Catalog {
             Command::RaiseVersion(version) => self.raise_version(version),
             Command::RecordUsage(reports) => {
                 self.record_usage(reports);
+                Ok(Effect::Done)
+            }
+            Command::FailOverWriters(batch) => {
+                self.fail_over_writers(batch);
                 Ok(Effect::Done)
             }
             Command::CreateDatabase(new_database) => self.create_database(*new_database, chooser),
@@ -343,10 +351,11 @@ impl Catalog {
             .is_some_and(|uploader| uploader.generation == generation)
     }
 
-    /// An id is the revision that created the writer, and a dropped writer never returns. So a true
-    /// result is final, even from an outdated catalog.
+    /// Ids increase, and a dropped writer never returns. So a true result is final, even from an
+    /// outdated catalog.
     pub fn has_dropped_writer(&self, id: DatabaseId, writer: WriterId) -> bool {
-        writer.0 <= self.revision.0 && !self.get_entry(id).is_some_and(|it| it.has_writer(writer))
+        writer.0 <= self.revision.0 + self.writer_id_offset
+            && !self.get_entry(id).is_some_and(|it| it.has_writer(writer))
     }
 
     pub fn is_gateway_revoked(&self, incarnation: Revision) -> bool {
@@ -452,6 +461,7 @@ impl Catalog {
             nodes: &self.nodes,
             chooser,
             revision: self.revision,
+            writer_id_offset: self.writer_id_offset,
             time_us: self.time_us,
             database,
         }

@@ -8,6 +8,7 @@ mod access_repair;
 mod call_deadline;
 mod clients;
 mod collector;
+mod failovers;
 mod gauges;
 mod monitor;
 mod orphans;
@@ -378,6 +379,11 @@ impl Controller {
             Command::CreateDatabase(_) => self
                 .work_queue
                 .schedule_database(DatabaseId(revision.0), None),
+            // The reconciler has proposed it, and scans the catalog next.
+            Command::FailOverWriters(batch) => {
+                self.changed_databases.lock().extend(batch.iter_databases());
+                self.reelected_ids.lock().extend(batch.iter_databases());
+            }
             Command::RecordUsage(_)
             | Command::BindObjectStore(_)
             | Command::SetSkippedPins { .. }
@@ -398,6 +404,8 @@ impl Controller {
         condition: impl Fn(&Catalog, &Database) -> Option<T>,
     ) -> Result<T, RequestError> {
         let mut watcher = self.watchers.subscribe(id);
+        // Its writer may be pending.
+        self.work_queue.schedule_database(id, None);
         loop {
             if let Some(value) = self.read_database(id, &condition)? {
                 return Ok(value);

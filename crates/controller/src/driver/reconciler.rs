@@ -95,8 +95,9 @@ pub(super) async fn reconcile_databases(controller: Arc<Controller>) -> Infallib
         storage_call_tokens: FxHashMap::default(),
         call_failures: FxHashMap::default(),
     };
+    controller.announce_inherited_writers();
     loop {
-        reconciler.collect_events();
+        reconciler.collect_events().await;
         let now = reconciler.origin.elapsed();
         if reconciler.plan_databases(now) == PASSES_PER_TURN {
             tokio::task::yield_now().await;
@@ -123,12 +124,13 @@ impl Reconciler {
         &mut entry.or_insert_with(|| (Planner::new(id), None)).0
     }
 
-    fn collect_events(&mut self) {
+    async fn collect_events(&mut self) {
         while let Some(result) = self.subtasks.try_join_next() {
             self.record_completion(result);
         }
         let pending = std::mem::take(&mut *self.controller.work_queue.pending.lock());
         if pending.needs_scan {
+            self.fail_over_in_batches().await;
             self.scan_catalog();
         }
         for (id, suspecting_gateways) in pending.databases {
@@ -143,6 +145,20 @@ impl Reconciler {
         {
             self.deadlines.pop_first();
             self.ready.push_back(id);
+        }
+    }
+
+    /// No pass runs meanwhile, so none proposes these failovers one at a time.
+    async fn fail_over_in_batches(&mut self) {
+        loop {
+            let writer_count = self.controller.fail_over_lost_writers().await;
+            self.scans
+                .yield_to_clients(writer_count, self.origin.elapsed());
+            // The verdicts on a zone's nodes come in several rounds.
+            let pending = &self.controller.work_queue.pending;
+            if writer_count == 0 || !std::mem::take(&mut pending.lock().needs_scan) {
+                return;
+            }
         }
     }
 

@@ -48,6 +48,13 @@ pub(super) async fn record_terms(controller: Arc<Controller>) -> Infallible {
     loop {
         tokio::time::sleep(RECORD_INTERVAL).await;
         let ids = std::mem::take(&mut *controller.reelected_ids.lock());
+        let (unelected_ids, ids): (Vec<_>, Vec<_>) = controller.scan_catalog(|catalog| {
+            ids.into_iter().partition(|id| {
+                let assignment = catalog.get_database(*id).and_then(Database::get_assignment);
+                assignment.is_some_and(|it| it.serving_term != Some(it.grant.term))
+            })
+        });
+        controller.reelected_ids.lock().extend(unelected_ids);
         let record_or_requeue = |id| async move {
             if controller.record_term(id).await.is_none() {
                 controller.reelected_ids.lock().insert(id);

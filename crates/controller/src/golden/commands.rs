@@ -367,6 +367,18 @@ impl CommandGenerator {
             14 => Command::RaiseVersion(ClusterVersion(
                 self.version.0 - 1 + self.draw_below(3) as u16,
             )),
+            15 if self.version >= ClusterVersion(7) && self.draw_bool() => {
+                let placement = self.draw_placement(catalog, None)?;
+                let get_writer =
+                    |it: &Database| Some((it.id, it.get_assignment()?.writer.location.id));
+                Command::FailOverWriters(FailoverBatch {
+                    revision: placement.revision,
+                    groups: vec![FailoverGroup {
+                        target: placement.shard?,
+                        lost_writers: catalog.iter_entries().filter_map(get_writer).collect(),
+                    }],
+                })
+            }
             15..17 => Command::CreateDatabase(self.generate_definition().into()),
             17 if self.version >= ClusterVersion(5) => Command::BeginReplacement {
                 database: database?.to_definition(3).into(),

@@ -15,6 +15,7 @@ mod admission;
 mod autoscaler;
 mod calls;
 mod cleanup;
+mod failovers;
 mod failure_detector;
 mod handoff;
 mod link_faults;
@@ -40,6 +41,7 @@ use tenure_protocol::{DatabaseId, NodeId};
 pub use admission::{Admission, AdmissionResult};
 pub use autoscaler::{Autoscaler, LoadReports, SAMPLE_INTERVAL};
 pub use calls::{Call, CallId, Reply};
+pub use failovers::{MAX_FAILOVER_BATCH_LENGTH, list_lost_databases, plan_announcements};
 pub use failure_detector::{
     FailureDetector, PROBE_INTERVAL, ProbeResult, ProbeTarget, grade_round_trip,
 };

@@ -13,7 +13,11 @@ use super::operation_queue::OperationQueue;
 use super::{Plan, iter_unsettled_databases};
 use crate::catalog::{Assignment, Catalog, Database, DatabaseCommand, Nodes};
 
-const MAX_CONCURRENT_FAILOVER_COUNT: usize = 512;
+/// A writer that a client waits for shares its thread and its page servers with these.
+const MAX_CONCURRENT_FAILOVER_COUNT: usize = 128;
+/// For each writer of a batch, the queue leaves this time to the clients that have waited for the verdict.
+const BACKLOG_TIME_PER_WRITER: Duration = Duration::from_micros(250);
+const MAX_BACKLOG_TIME: Duration = Duration::from_millis(1500);
 /// It exceeds a failover's time on busy page servers, or idle databases would keep adding to their queues.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Paces the passes that start work on a healthy database: 2,000 a second, after a burst of 1,000.
@@ -29,6 +33,8 @@ pub struct ScanQueue {
     background_id: Option<DatabaseId>,
     /// When the paced passes so far would have ended without a burst.
     paced_until: Duration,
+    /// No database leaves the queue before this time.
+    held_until: Duration,
 }
 
 impl Default for ScanQueue {
@@ -39,6 +45,7 @@ impl Default for ScanQueue {
             stopped_ids: Vec::new(),
             background_id: None,
             paced_until: Duration::ZERO,
+            held_until: Duration::ZERO,
         }
     }
 }
@@ -71,7 +78,12 @@ impl ScanQueue {
                 }
                 // Larger databases are few and busy. Their logs also grow fast without an uploader.
                 Some(_) if database.size > Size::Small => urgent_ids.push(id),
-                Some(it) if nodes.is_lost(&it.writer) => self.failovers.enqueue_operation(id),
+                Some(it) if database.get_active_handoff().is_some() && it.is_pending(nodes) => {
+                    urgent_ids.push(id)
+                }
+                Some(it) if nodes.is_lost(&it.writer) || it.is_pending(nodes) => {
+                    self.failovers.enqueue_operation(id)
+                }
                 Some(it) if is_urgent(nodes, database, it) => urgent_ids.push(id),
                 Some(_) => self.running_ids.push(id),
             }
@@ -80,8 +92,17 @@ impl ScanQueue {
         urgent_ids
     }
 
+    /// Call it after `writer_count` writers have failed over in batches.
+    pub fn yield_to_clients(&mut self, writer_count: usize, now: Duration) {
+        let duration = BACKLOG_TIME_PER_WRITER.saturating_mul(writer_count as u32);
+        self.held_until = self.held_until.max(now + duration.min(MAX_BACKLOG_TIME));
+    }
+
     /// Returns the next database to plan. A stopped one needs `has_spare_capacity`.
     pub fn poll_database(&mut self, has_spare_capacity: bool, now: Duration) -> Option<DatabaseId> {
+        if now < self.held_until {
+            return None;
+        }
         if self.failovers.has_waiting_ids() {
             return self.failovers.poll_admitted(now);
         }
@@ -115,6 +136,9 @@ impl ScanQueue {
 
     /// Returns when to call [`Self::poll_database`] again, after it returned `None` at `now`.
     pub fn get_deadline(&self, now: Duration) -> Option<Duration> {
+        if now < self.held_until {
+            return Some(self.held_until);
+        }
         let resume_time = self.paced_until.saturating_sub(MAX_BURST_DURATION);
         (self.failovers.get_deadline()).or((resume_time > now).then_some(resume_time))
     }

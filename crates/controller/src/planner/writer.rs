@@ -10,12 +10,35 @@ use tenure_protocol::{Revision, Role};
 
 use super::Call;
 use super::pass::{Pass, Timer};
-use crate::catalog::{Assignment, DatabaseCommand, Instance, LinkFault};
+use crate::catalog::{Assignment, Database, DatabaseCommand, Instance, LinkFault, Nodes};
 
 /// Writers that are lost before they serve are replaced ever more slowly, in steps of this delay.
 const FAILOVER_BACKOFF_STEP: Duration = Duration::from_millis(100);
 const MAX_FAILOVER_BACKOFF: Duration = Duration::from_secs(2);
 const ATTACH_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(super) fn build_election(assignment: &Assignment) -> WriterStart {
+    WriterStart::Elect {
+        grant: assignment.grant.clone(),
+        lost_writer: assignment.lost_writer,
+    }
+}
+
+pub(super) fn build_writer_spec(
+    nodes: &Nodes,
+    database: &Database,
+    instance: &Instance,
+    start: WriterStart,
+) -> WriterSpec {
+    WriterSpec {
+        database: database.id,
+        database_name: database.name.to_string(),
+        location: instance.location.clone(),
+        node_incarnation: instance.node_incarnation,
+        config: nodes.resolve_config(database),
+        start,
+    }
+}
 
 impl Pass<'_> {
     pub(super) fn plan_assignment(&mut self, assignment: &Assignment) {
@@ -54,24 +77,13 @@ impl Pass<'_> {
 
     /// Returns whether the writer exists.
     fn start_writer(&mut self, assignment: &Assignment) -> bool {
-        let start = WriterStart::Elect {
-            grant: assignment.grant.clone(),
-            lost_writer: assignment.lost_writer,
-        };
-        self.start_instance(&assignment.writer, start)
+        self.start_instance(&assignment.writer, build_election(assignment))
     }
 
     /// Returns whether `instance` exists.
     pub(super) fn start_instance(&mut self, instance: &Instance, start: WriterStart) -> bool {
-        let request = ComputeRequest::Start(Box::new(WriterSpec {
-            database: self.database.id,
-            database_name: self.database.name.to_string(),
-            location: instance.location.clone(),
-            node_incarnation: instance.node_incarnation,
-            config: self.nodes.resolve_config(self.database),
-            start,
-        }));
-        self.call_instance(Revision::ZERO, instance, request)
+        let spec = build_writer_spec(self.nodes, self.database, instance, start);
+        self.call_instance(Revision::ZERO, instance, ComputeRequest::Start(spec.into()))
             .is_some()
     }
 

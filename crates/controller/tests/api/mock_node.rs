@@ -133,6 +133,7 @@ impl MockNode {
     fn answer_gateway(&self, request: GatewayRequest) -> GatewayResponse {
         let mut state = self.state.lock().unwrap();
         match request {
+            GatewayRequest::AnnouncePendingWriters(_) => GatewayResponse::Done,
             GatewayRequest::UpdateRoutes(routes) => {
                 state
                     .pushed_routes
@@ -176,6 +177,7 @@ impl MockNode {
     fn answer_compute(&self, request: ComputeRequest) -> ComputeResponse {
         let mut state = self.state.lock().unwrap();
         match request {
+            ComputeRequest::CreateWriters(_) => ComputeResponse::Done,
             ComputeRequest::Start(spec) => {
                 let (database, id) = (spec.database, spec.location.id);
                 let writer = state.writers.entry(id).or_insert(MockWriter {

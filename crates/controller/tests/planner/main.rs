@@ -6,6 +6,7 @@ mod balancer;
 mod clock_steps;
 mod deferred_seals;
 mod deletion;
+mod failover_batches;
 mod failure_detector;
 mod handoff;
 mod history;

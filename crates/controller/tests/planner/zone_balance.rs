@@ -309,7 +309,7 @@ fn after_a_zones_loss_waiting_clients_go_first_then_other_failovers_then_paced_c
             (queue.poll_database(true, now)).inspect(|id| run_pass(queue, catalog, *id, now))
         }))
     };
-    for expected_count in [512, 512] {
+    for expected_count in [128; 8] {
         let ids = run_due_passes(&mut queue, &catalog, Duration::ZERO);
         assert_eq!(ids.len(), expected_count);
         for id in ids {

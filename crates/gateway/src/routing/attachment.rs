@@ -40,6 +40,7 @@ impl Router {
         let previous_writer = self.get_writer();
         let (writer, lost_writer) = (route.writer.id, route.lost_writer);
         self.successor.take_if(|successor| successor.id == writer);
+        self.supersede_pending_writer(route.term);
         self.last_route = None;
         self.attachment = Some(Attachment {
             route,
@@ -186,7 +187,7 @@ impl Router {
     }
 
     pub(super) fn detach(&mut self) {
-        self.writer_with_old_link = None;
+        (self.writer_with_old_link, self.pending_writer) = (None, None);
         if let Some(recipient) = self.get_attached_recipient() {
             self.send_message(recipient, GatewayMessage::Detach);
         }
@@ -248,6 +249,7 @@ impl Router {
             attachment.phase = Phase::Detached;
             self.attach_backoff.schedule_retry(now);
         }
+        self.handle_pending_writer_loss(&is_lost, now);
         self.abandon_requests(is_lost, now);
         self.handle_timeout(now);
     }

@@ -429,6 +429,7 @@ impl Router {
         let (phase, recipient) = (self.get_phase(), self.get_attached_recipient());
         let has_lost_transactions = self.has_lost_transactions();
         let is_admitted = phase == Phase::Serving
+            && self.pending_writer.is_none()
             && !self.check_quiescence_hold(id, now)
             && !self.check_reconnection_hold(id, now);
         let Some(session) = self.sessions.get_mut(&id) else {
@@ -460,6 +461,7 @@ impl Router {
             self.held.insert(command.submission_index, id);
             self.request_deferred_lookup(now);
         }
+        self.watch_pending_writer(now);
         let stall_at = now + STALL_TIMEOUT;
         self.schedule_timeout(deadline.map_or(stall_at, |deadline| deadline.min(stall_at)));
     }

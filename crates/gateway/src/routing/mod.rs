@@ -23,6 +23,7 @@ mod idle_leases;
 mod interrupts;
 mod notifications;
 mod partial_results;
+mod pending_writer;
 mod quiescence;
 mod reconnection;
 mod resumption;
@@ -46,6 +47,7 @@ use self::commands::Session;
 pub(crate) use self::failures::create_unknown_outcome_error;
 use self::idle_leases::ReleasedSession;
 pub(crate) use self::interrupts::create_cancel_error;
+use self::pending_writer::PendingWriter;
 use self::quiescence::Quiescence;
 use self::timeouts::Backoff;
 pub use self::timeouts::HOLD_TIMEOUT;
@@ -99,6 +101,7 @@ pub struct Router {
     unanswered_since: Option<Duration>,
     /// The handoff candidate being watched.
     successor: Option<WriterLocation>,
+    pending_writer: Option<Box<PendingWriter>>,
     quiescence: Option<Quiescence>,
     /// Until then, commands outside a transaction wait for a planned reconnection.
     reconnection_deadline: Duration,
@@ -131,6 +134,7 @@ impl Router {
             last_route: None,
             unanswered_since: None,
             successor: None,
+            pending_writer: None,
             quiescence: None,
             reconnection_deadline: Duration::ZERO,
             writer_with_old_link: None,
@@ -199,6 +203,7 @@ impl Router {
     pub fn is_listening_to(&self, writer: WriterId) -> bool {
         let mut recipients = self.sessions.values().filter_map(Session::get_recipient);
         self.get_writer() == Some(writer)
+            || self.get_pending_writer() == Some(writer)
             || self.successor.as_ref().is_some_and(|at| at.id == writer)
             || recipients.any(|recipient| recipient.writer == writer)
     }

@@ -29,7 +29,7 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Spaces out attempts with a delay that doubles up to a maximum.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Backoff {
-    next_attempt_at: Duration,
+    pub next_attempt_at: Duration,
     delay: Duration,
     max_delay: Duration,
 }
@@ -79,6 +79,14 @@ impl Router {
                 return self.detach();
             }
         }
+        self.watch_pending_writer(now);
+        if let Some(is_stalled) = self.check_pending_writer_stall(now) {
+            self.check_commands(now);
+            if is_stalled && !self.sessions.is_empty() {
+                self.request_lookup(now);
+            }
+            return;
+        }
         let phase = self.get_phase();
         if phase == Phase::Detached && self.check_due(self.attach_backoff.next_attempt_at, now) {
             self.attach(now);
@@ -113,7 +121,10 @@ impl Router {
     }
 
     pub(super) fn request_lookup(&mut self, now: Duration) {
-        if !self.is_lookup_in_flight && self.check_due(self.lookup_backoff.next_attempt_at, now) {
+        if !self.is_lookup_in_flight
+            && self.check_pending_writer_stall(now) != Some(false)
+            && self.check_due(self.lookup_backoff.next_attempt_at, now)
+        {
             (self.is_lookup_in_flight, self.idle_lookup_at) = (true, Duration::ZERO);
             let unreachable_term = self.attachment.as_ref().map(|at| at.route.term);
             self.actions

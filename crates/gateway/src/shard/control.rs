@@ -26,6 +26,14 @@ impl Shard {
                 }
                 GatewayResponse::Done
             }
+            GatewayRequest::AnnouncePendingWriters(groups) => {
+                for (database, location, term) in groups.iter().flat_map(|it| it.iter_writers()) {
+                    self.update_router(database, |router, now| {
+                        router.handle_pending_writer(&location, term, now);
+                    });
+                }
+                GatewayResponse::Done
+            }
             GatewayRequest::CountSessions(database) => {
                 let state = self.state.borrow();
                 let database = state.databases.get(database);

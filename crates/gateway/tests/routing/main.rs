@@ -3,6 +3,7 @@
 mod advisory_locks;
 mod idle_leases;
 mod partial_results;
+mod pending_writers;
 mod quiescence;
 mod random;
 mod reconnection;

@@ -181,6 +181,11 @@ impl Script {
         self.drain_actions()
     }
 
+    pub fn announce_pending_writer(&mut self, writer: u64, term: u64) -> String {
+        (self.router).handle_pending_writer(&create_location(writer), Term(term), self.now);
+        self.drain_actions()
+    }
+
     pub fn answer_lookup(&mut self, result: Result<Route, ControllerError>) -> String {
         self.router.handle_lookup(result, self.now);
         self.drain_actions()

@@ -11,11 +11,14 @@ use super::handoff::PhaseDurations;
 use super::session::PinReason;
 use super::usage::{UsageReport, UsageReportId};
 use crate::service::define_service;
-use crate::version::FieldSince;
+use crate::version::{FieldSince, VariantSince};
 use crate::{
     DatabaseId, DatabaseSettings, HandoffId, Lsn, Membership, Peer, Revision, SessionId,
     SessionStatePolicy, Term, TermGrant, WriterId, WriterLocation,
 };
+
+/// A pending writer that the catalog has dropped gets no message, and learns that only by its election.
+pub const MAX_PENDING_TIME: Duration = Duration::from_secs(30);
 
 define_service! {
     /// Calls to one compute shard.
@@ -40,6 +43,10 @@ pub enum ComputeRequest {
     /// transactions are on their way to another writer.
     GetOldestSnapshot(WriterId),
     Writer(WriterId, WriterCommand),
+    /// Creates the writers of a batch of failovers, as `Start` does, but leaves them *pending*. One begins
+    /// its election at its first message from a gateway or the controller, or after [`MAX_PENDING_TIME`].
+    #[serde(with = "VariantSince::<7>")]
+    CreateWriters(Vec<WriterSpec>),
 }
 
 /// The settings of a writer that can change while it runs. The highest revision wins.

@@ -9,7 +9,10 @@ use super::activity::{SessionActivity, StatementTotals};
 use super::session::PinReason;
 use crate::service::define_service;
 use crate::version::{FieldSince, VariantSince};
-use crate::{DatabaseId, Revision, Route, SessionId, SqlError, SqlState};
+use crate::{
+    DatabaseId, Peer, Revision, Route, SessionId, SqlError, SqlState, Term, WriterId,
+    WriterLocation,
+};
 
 define_service! {
     GatewayControlService: GatewayControl, GatewayRequest => GatewayResponse
@@ -44,6 +47,26 @@ pub enum GatewayRequest {
     ListStatements(DatabaseId),
     #[serde(with = "VariantSince::<5>")]
     ListSessionsOfDatabases(Vec<DatabaseId>),
+    /// Lets a gateway start and follow a failover without asking the controller.
+    #[serde(with = "VariantSince::<7>")]
+    AnnouncePendingWriters(Vec<PendingWriters>),
+}
+
+/// Writers of one shard that replace lost ones. Each has been issued its term, and may not have won it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingWriters {
+    pub node: Peer,
+    pub shard: u16,
+    pub writers: Vec<(DatabaseId, WriterId, Term)>,
+}
+
+impl PendingWriters {
+    pub fn iter_writers(&self) -> impl Iterator<Item = (DatabaseId, WriterLocation, Term)> {
+        self.writers.iter().map(|&(database, id, term)| {
+            let (node, shard) = (self.node.clone(), self.shard);
+            (database, WriterLocation { id, node, shard }, term)
+        })
+    }
 }
 
 /// Why a database's sessions end.

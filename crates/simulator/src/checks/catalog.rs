@@ -20,6 +20,13 @@ impl Oracle {
         if let Command::SetLinkFaults(changes) = command {
             check_link_faults(changes);
         }
+        if let Command::FailOverWriters(batch) = command {
+            record_event(Event::FailedOverInBatch);
+            for (id, writer) in batch.groups.iter().flat_map(|it| &it.lost_writers) {
+                let command = Command::Database(*id, DatabaseCommand::FailOver(*writer));
+                self.check_catalog_change(previous, catalog, &command);
+            }
+        }
         let Command::Database(id, command) = command else {
             return;
         };

@@ -311,6 +311,14 @@ impl Call for GatewayRequest {
                 }
                 GatewayResponse::Done
             }
+            Self::AnnouncePendingWriters(groups) => {
+                for (id, location, term) in groups.iter().flat_map(|it| it.iter_writers()) {
+                    gateway.update_router(id, |it, now| {
+                        it.handle_pending_writer(&location, term, now)
+                    });
+                }
+                GatewayResponse::Done
+            }
             Self::CountSessions(id) => {
                 record_event(Event::GatewaysPolled);
                 GatewayResponse::SessionCount(list_sessions(id).len() as u32)

@@ -46,6 +46,7 @@ store_enums! {
         41 since 4 => SetAcceptorDisk { node, incarnation, disk },
         42 since 4 => FinishAcceptorRecord(node, revision),
         43 since 5 => RecordStoreWrite(node, write),
+        50 since 7 => FailOverWriters(batch),
         60 since 5 => BeginReplacement { database, replaced, source },
     }
     DatabaseCommand {
@@ -146,6 +147,7 @@ store_structs! {
         last_store_writes since 5,
         default_isolation since 5,
         idle_lease_timeout_ms since 5,
+        writer_id_offset since 7,
     }
     AcceptorRecords { required_ids, by_node, unrecorded_ids }
     AcceptorRecord { revision, addresses, disk_ids, zone since 6, is_removed since 6 }
@@ -154,6 +156,8 @@ store_structs! {
     LogEntry { command, time, placement since 5 }
     Placement { revision, previous_writer, shard, acceptors, page_servers }
     ComputeShard { node, shard }
+    FailoverBatch { revision, groups }
+    FailoverGroup { target, lost_writers }
     ReplicaChange { previous, next }
     ProposalTime { time_us, uptime since 4 }
     Uptime { process_nonce, elapsed }
@@ -222,7 +226,7 @@ store_structs! {
     HandoffRequest { requester, size, node, policy }
     Handoff {
         id, request, size, state, from_node, to_nodes, failure, requested_at_us, ended_at_us,
-        phases, abandoned_phases since 2,
+        phases, abandoned_phases since 2, writer_id_offset since 7,
     }
     PhaseDurations { prepare, wait, drain, elect, thaw_count, undone_freeze since 2 }
 

@@ -43,6 +43,10 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("record_index_write", Command::RecordStoreWrite("p1".into(), StoreWrite::Index { database: DatabaseId(1), version: (Revision(2), 3) })),
         ("record_tombstone_write", Command::RecordStoreWrite("p1".into(), StoreWrite::Tombstone(DatabaseId(1)))),
         ("record_join_marker_write", Command::RecordStoreWrite("p1".into(), StoreWrite::JoinMarker(4))),
+        ("fail_over_writers", Command::FailOverWriters(FailoverBatch {
+            revision: Revision(701),
+            groups: vec![FailoverGroup { target: ComputeShard { node: "c1".into(), shard: 2 }, lost_writers: vec![(DatabaseId(702), WriterId(703))] }],
+        })),
         ("set_disk_full", Command::SetDiskFull { node: "a1".into(), is_full: true }),
         ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true, policy: None }),
         ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
@@ -376,6 +380,7 @@ fn build_catalog() -> Catalog {
         default_session_state: SessionStatePolicy::Pin,
         default_isolation: IsolationLevel::Serializable,
         idle_lease_timeout_ms: 0,
+        writer_id_offset: 0,
         version: None,
         usage_clock: None,
         clock_steps: Vec::new(),
@@ -593,6 +598,7 @@ fn build_request(requester: HandoffRequester) -> HandoffRequest {
 fn list_handoffs() -> Vec<Handoff> {
     let build_handoff = |requester, state| Handoff {
         id: HandoffId(72),
+        writer_id_offset: 0,
         request: build_request(requester),
         size: Size::Medium,
         state,

@@ -6,7 +6,7 @@ use tenure_protocol::NodeId;
 
 use crate::catalog::{NodeEntry, Nodes, Placement};
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct PendingLoads {
     by_node: BTreeMap<NodeId, i32>,
     by_shard: BTreeMap<(NodeId, u16), i32>,

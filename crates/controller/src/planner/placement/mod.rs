@@ -5,6 +5,7 @@
 
 mod acceptors;
 mod balancing;
+mod failovers;
 mod loads;
 mod page_servers;
 mod replicas;

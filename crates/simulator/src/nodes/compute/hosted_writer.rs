@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::select_ok;
 use tenure_consensus::writer::{Action, Timestamp, Writer};
-use tenure_protocol::messages::compute_control::WriterSpec;
+use tenure_protocol::messages::compute_control::{MAX_PENDING_TIME, WriterSpec};
 use tenure_protocol::messages::controller::{ControllerRequest, WriterRequest};
 use tenure_protocol::messages::handoff::CandidateMessage;
 use tenure_protocol::messages::page_server::LogSource;
@@ -53,7 +53,8 @@ struct Observed {
 }
 
 impl HostedWriter {
-    pub fn start(compute: &Rc<Compute>, spec: WriterSpec) -> Rc<Self> {
+    /// The writer is pending until its first event.
+    pub fn create(compute: &Rc<Compute>, spec: WriterSpec) -> Rc<Self> {
         let writer = Rc::new(Self {
             id: spec.location.id,
             database: spec.database,
@@ -98,6 +99,8 @@ impl HostedWriter {
     }
 
     async fn run_turns(self: Rc<Self>) {
+        let first_event = self.turn_requested.wait_until(|| self.needs_turn.get());
+        run_with_timeout(MAX_PENDING_TIME, first_event).await;
         loop {
             self.check_commits();
             self.perform_early_actions();

@@ -15,7 +15,7 @@ use std::rc::Rc;
 use tenure_consensus::writer::{LinkId, Tombstones, answer_for_unknown_writer};
 use tenure_protocol::messages::append::ProposerMessage;
 use tenure_protocol::messages::compute_control::{
-    ComputeRequest, ComputeResponse, HandoffProgress, WriterCommand, WriterStatus,
+    ComputeRequest, ComputeResponse, HandoffProgress, WriterCommand, WriterSpec, WriterStatus,
 };
 use tenure_protocol::messages::session::{GatewayMessage, WriterMessage};
 use tenure_protocol::{DatabaseId, Lsn, Peer, Role, SessionId, WriterId};
@@ -69,6 +69,18 @@ impl Compute {
 
     fn get_writer(&self, id: WriterId) -> Option<Rc<HostedWriter>> {
         self.writers.borrow().get(&id).cloned()
+    }
+
+    fn ensure_writer(self: &Rc<Self>, spec: WriterSpec) -> Option<Rc<HostedWriter>> {
+        let (id, node) = (spec.location.id, get_current_node());
+        if self.get_writer(id).is_none()
+            && spec.node_incarnation == get_cluster().incarnations.borrow()[&node]
+            && !self.tombstones.borrow().contains(id)
+        {
+            let writer = HostedWriter::create(self, spec);
+            self.writers.borrow_mut().insert(id, writer);
+        }
+        self.get_writer(id)
     }
 
     fn remove_writer(&self, id: WriterId) {
@@ -177,17 +189,13 @@ impl Call for ComputeRequest {
 
     async fn handle(self, compute: Rc<Compute>, _: NodeIndex) -> ComputeResponse {
         match self {
-            Self::Start(spec) => {
-                let id = spec.location.id;
-                if compute.get_writer(id).is_none() {
-                    let incarnation = get_cluster().incarnations.borrow()[&get_current_node()];
-                    if spec.node_incarnation != incarnation
-                        || compute.tombstones.borrow().contains(id)
-                    {
-                        return ComputeResponse::Unknown;
-                    }
-                    let writer = HostedWriter::start(&compute, *spec);
-                    compute.writers.borrow_mut().insert(id, writer);
+            Self::Start(spec) => match compute.ensure_writer(*spec) {
+                Some(writer) => writer.update(|_, _| ComputeResponse::Done),
+                None => ComputeResponse::Unknown,
+            },
+            Self::CreateWriters(specs) => {
+                for spec in specs {
+                    compute.ensure_writer(spec);
                 }
                 ComputeResponse::Done
             }
@@ -232,6 +240,9 @@ impl Call for OpenSessionStream {
         spawn(async move {
             while let Some((id, message)) = receiver.receive().await {
                 if let Some(writer) = compute.get_writer(id) {
+                    if writer.acceptors.borrow().is_empty() && message == GatewayMessage::Watch {
+                        record_event(Event::PendingWriterWatched);
+                    }
                     writer.update(|it, now| it.handle_gateway_message(link, message, now));
                 } else if let Some(answer) = answer_for_unknown_writer(&message) {
                     sender.send((id, answer));
@@ -239,7 +250,9 @@ impl Call for OpenSessionStream {
             }
             compute.gateway_links.borrow_mut().remove(&link);
             for writer in compute.list_writers() {
-                writer.update(|machine, now| machine.handle_link_closed(link, now));
+                if writer.machine.borrow().has_link(link) {
+                    writer.update(|machine, now| machine.handle_link_closed(link, now));
+                }
             }
         });
         remote

@@ -9,7 +9,7 @@ use futures::future::join3;
 use tenure_controller::catalog::{Catalog, Command, DatabaseCommand, Outcome};
 use tenure_controller::planner::{
     AUDIT_STEP_INTERVAL, Call, FailureDetector, Placer, Planner, Reply, ZoneAudit,
-    iter_unsettled_databases,
+    iter_unsettled_databases, list_lost_databases, plan_announcements,
 };
 use tenure_controller::requests::{ProvenLinks, Watchers, fetch_head_lsn, fetch_oldest_snapshot};
 use tenure_protocol::messages::gateway_control::GatewayRequest;
@@ -20,6 +20,7 @@ use tenure_protocol::{DatabaseId, Peer};
 use super::raft::can_reach_majority;
 use crate::cluster::get_cluster;
 use crate::network::{self, call_path};
+use crate::runtime::random::{draw_bool, draw_duration};
 use crate::runtime::{
     NodeIndex, Signal, check, get_local_time, run_with_timeout, sleep, spawn, spawn_on,
 };
@@ -42,11 +43,12 @@ pub struct Leader {
     pub detector: RefCell<FailureDetector>,
     /// Set when the detector may have work before its next round.
     pub needs_detector_turn: Cell<bool>,
-    /// Signalled when `ready_databases`, `needs_detector_turn` or `has_stepped_down` changes.
+    /// Signalled when `ready_databases`, `needs_scan`, `needs_detector_turn` or `has_stepped_down` changes.
     pub changed: Signal,
     /// Each planner with its deadline.
     planners: RefCell<BTreeMap<DatabaseId, (Planner, Option<Duration>)>>,
     ready_databases: RefCell<BTreeSet<DatabaseId>>,
+    needs_scan: Cell<bool>,
 }
 
 impl Leader {
@@ -66,6 +68,7 @@ impl Leader {
             changed: Signal::default(),
             planners: RefCell::default(),
             ready_databases: RefCell::default(),
+            needs_scan: Cell::new(false),
         });
         node.set_server(leader.clone());
         leader.schedule_consequences(&Command::SetHealth(Vec::new()));
@@ -113,8 +116,8 @@ impl Leader {
         if let Command::Database(id, _) = command {
             ready.insert(*id);
             self.watchers.notify(*id, None);
-        } else {
-            ready.extend(iter_unsettled_databases(&self.catalog.borrow()).map(|it| it.id));
+        } else if !matches!(command, Command::FailOverWriters(_)) {
+            self.needs_scan.set(true);
             self.watchers.notify_all();
         }
         self.changed.notify_all();
@@ -132,8 +135,44 @@ impl Leader {
         self.changed.notify_all();
     }
 
+    /// Some failovers are left to the planners, as when a batch fails.
+    async fn fail_over_lost_writers(self: &Rc<Self>) {
+        let ids = list_lost_databases(&self.catalog.borrow(), |_| false);
+        let batch = self.placer.place_failovers(&self.catalog.borrow(), &ids);
+        if !batch.groups.is_empty() && draw_bool(80) {
+            self.propose_command(Command::FailOverWriters(batch)).await;
+        }
+        let catalog = self.catalog.borrow();
+        for call in plan_announcements(&catalog, catalog.iter_active_entries()) {
+            let leader = self.clone();
+            spawn(async move { drop(leader.execute_call(call).await) });
+        }
+    }
+
+    /// A pending writer without a waiting client is planned late, as behind thousands of others.
+    fn scan_catalog(self: &Rc<Self>) {
+        let catalog = self.catalog.borrow();
+        for database in iter_unsettled_databases(&catalog) {
+            let (id, leader) = (database.id, self.clone());
+            if (database.get_assignment()).is_some_and(|it| it.is_pending(catalog.get_nodes()))
+                && !self.watchers.is_watched(id)
+            {
+                spawn(async move {
+                    sleep(draw_duration(1_000, 5_000_000)).await;
+                    leader.update_planner(id, |_| {});
+                });
+            } else {
+                self.ready_databases.borrow_mut().insert(id);
+            }
+        }
+    }
+
     async fn run_planners(self: &Rc<Self>) {
         while !self.has_stepped_down.get() {
+            if self.needs_scan.take() {
+                self.fail_over_lost_writers().await;
+                self.scan_catalog();
+            }
             let now = get_local_time();
             let mut ready = self.ready_databases.take();
             for (id, (_, deadline)) in self.planners.borrow().iter() {
@@ -144,8 +183,11 @@ impl Leader {
             }
             let deadline = self.planners.borrow().values().filter_map(|it| it.1).min();
             let timeout = deadline.unwrap_or(Duration::MAX).saturating_sub(now);
-            let has_work =
-                || self.has_stepped_down.get() || !self.ready_databases.borrow().is_empty();
+            let has_work = || {
+                self.has_stepped_down.get()
+                    || self.needs_scan.get()
+                    || !self.ready_databases.borrow().is_empty()
+            };
             run_with_timeout(timeout, self.changed.wait_until(has_work)).await;
         }
     }

@@ -91,6 +91,10 @@ impl requests::Leader for Leader {
         self.update_planner(id, |planner| planner.suspect_writer(gateway));
     }
 
+    fn expedite_database(&self, id: DatabaseId) {
+        self.update_planner(id, |_| {});
+    }
+
     fn request_probe(&self, node: NodeId) {
         self.detector.borrow_mut().request_probe(&node);
         self.request_detector_turn();

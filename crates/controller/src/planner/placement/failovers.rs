@@ -1,0 +1,60 @@
+//! Chooses the targets of a batch of failovers.
+//!
+//! A choice ranks every compute node, which costs more than applying the failover. So in a large batch,
+//! one choice serves several small databases that the rules cannot tell apart.
+
+use std::collections::BTreeSet;
+
+use tenure_protocol::{DatabaseId, Role, Size};
+
+use super::{Placer, place_edit};
+use crate::catalog::{Catalog, Database, DatabaseCommand, FailoverBatch, FailoverGroup};
+
+/// With at least this many choices, the targets' loads are as even as with one for each database.
+const MIN_CHOICE_COUNT: usize = 128;
+
+impl Placer {
+    /// Omits the databases that have no writer, or no target.
+    pub fn place_failovers(&self, catalog: &Catalog, ids: &[DatabaseId]) -> FailoverBatch {
+        let compute_nodes = catalog.get_nodes().iter_role(Role::Compute);
+        let faulty_peers = BTreeSet::from_iter(compute_nodes.flat_map(|it| it.link_faults.keys()));
+        let describe_database = |id: &DatabaseId| {
+            let database: &Database = catalog.get_database(*id)?;
+            let writer = &database.get_assignment()?.writer.location;
+            let needs_own_choice = database.size > Size::Small
+                || database.get_active_handoff().is_some()
+                || database
+                    .iter_acceptors()
+                    .any(|id| faulty_peers.contains(id));
+            let key = (
+                needs_own_choice.then_some(*id),
+                &writer.node.id,
+                &database.page_servers,
+            );
+            Some((key, database, writer.id))
+        };
+        let mut databases = Vec::from_iter(ids.iter().filter_map(describe_database));
+        databases.sort_by_key(|(key, ..)| *key);
+        let max_group_length = (databases.len() / MIN_CHOICE_COUNT).max(1);
+        let mut pending_loads = self.pending_loads.lock().clone();
+        let groups = (databases.chunk_by(|first, second| first.0 == second.0))
+            .flat_map(|similar| similar.chunks(max_group_length))
+            .filter_map(|group| {
+                let (_, database, writer) = group[0];
+                let command = DatabaseCommand::FailOver(writer);
+                let placement = place_edit(catalog, &pending_loads, database, &command, None)?;
+                pending_loads.add_placement(&placement, group.len() as i32);
+                Some(FailoverGroup {
+                    target: placement.shard?,
+                    lost_writers: group
+                        .iter()
+                        .map(|(_, it, writer)| (it.id, *writer))
+                        .collect(),
+                })
+            });
+        FailoverBatch {
+            revision: catalog.get_revision(),
+            groups: groups.collect(),
+        }
+    }
+}
