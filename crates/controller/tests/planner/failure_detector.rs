@@ -263,6 +263,68 @@ fn new_leader_counts_the_silence_that_two_other_nodes_report() {
     }
 }
 
+/// Returns the health of `small-1` in zone a, two rounds after an election. `reporters` have had no
+/// answer from it for `silence_ms`.
+fn evaluate_after_election(
+    controller_zone: &str,
+    reporters: &[&'static str],
+    silence_ms: u64,
+    silent_nodes: &[&str],
+) -> Health {
+    let mut script = Script::create_stopped();
+    for (name, zone) in [("small-1", "a"), ("controller-2", controller_zone)] {
+        let mut registration = build_registration(name, u64::MAX);
+        registration.failure_domain = Some(zone.into());
+        script
+            .apply_command(Command::Register(registration))
+            .unwrap();
+    }
+    let mut leader = Leader::new(script);
+    let status = LinkStatus {
+        silence: Duration::from_millis(silence_ms),
+        ..LinkStatus::default()
+    };
+    leader.abnormal_links = reporters
+        .iter()
+        .map(|it| (*it, "small-1", status))
+        .collect();
+    leader.run_rounds(2, true, silent_nodes);
+    leader.get_health("small-1")
+}
+
+#[test]
+fn compute_node_that_is_lost_with_the_leaders_zone_is_down_one_round_after_the_election() {
+    let (gateways, silent) = (["gateway-1", "gateway-2"], ["small-1"]);
+    assert_eq!(
+        evaluate_after_election("a", &gateways, 600, &silent),
+        Health::Down
+    );
+    assert_eq!(
+        evaluate_after_election("b", &gateways, 600, &silent),
+        Health::Up
+    );
+    assert_eq!(
+        evaluate_after_election("a", &gateways, 500, &silent),
+        Health::Up
+    );
+    assert_eq!(
+        evaluate_after_election("a", &gateways[..1], 600, &silent),
+        Health::Up
+    );
+}
+
+#[test]
+fn controller_that_is_elected_as_its_zones_links_heal_fails_nothing_over() {
+    let gateways = ["gateway-1", "gateway-2"];
+    let other_nodes = Vec::from_iter(NODES.into_iter().filter(|it| !gateways.contains(it)));
+    for silent_nodes in [&[][..], &other_nodes] {
+        assert_eq!(
+            evaluate_after_election("a", &gateways, 5000, silent_nodes),
+            Health::Up
+        );
+    }
+}
+
 #[test]
 fn page_servers_that_fail_together_expire_later() {
     let mut leader = Leader::new(Script::create_stopped());

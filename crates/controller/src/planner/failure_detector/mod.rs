@@ -412,6 +412,22 @@ impl FailureDetector {
             .collect()
     }
 
+    /// Returns the zones of the controllers that are up and have not answered this leader, if most nodes
+    /// have. The election has shown such a zone to be silent, so its compute nodes get no further timeout.
+    fn list_zones_of_lost_leader<'a>(&self, nodes: &'a Nodes) -> Vec<&'a str> {
+        let has_answered = |node: &&NodeEntry| {
+            self.find_observation(node)
+                .is_some_and(|it| !it.is_inherited)
+        };
+        let up_nodes = nodes.iter().filter(|node| node.is_up());
+        let (answered, unanswered): (Vec<_>, Vec<_>) = up_nodes.partition(has_answered);
+        (unanswered.iter())
+            .filter(|_| answered.len() > unanswered.len())
+            .filter(|node| node.registration.role == Role::Controller)
+            .filter_map(|node| node.get_zone())
+            .collect()
+    }
+
     fn list_health_changes(&self, nodes: &Nodes) -> Vec<HealthChange> {
         let observed_nodes = || {
             nodes
@@ -425,15 +441,22 @@ impl FailureDetector {
         } else {
             MIN_DOWN_AFTER
         };
+        let leader_zones = self.list_zones_of_lost_leader(nodes);
         // The first compute node that is up would get the writers of all the others.
         let is_return_postponed = self.round_count < self.joint_return_round
             && nodes.iter_role(Role::Compute).any(|it| self.is_silent(it));
         observed_nodes()
             .map(|(node, seen)| {
-                (
-                    node,
-                    seen.evaluate_health(node, min_down_after, self.replace_after),
-                )
+                let is_lost_with_leader = node.registration.role == Role::Compute
+                    && seen.is_reported_silent()
+                    && node.get_zone().is_some_and(|it| leader_zones.contains(&it));
+                match is_lost_with_leader {
+                    true => (node, node.health.max(Health::Down)),
+                    false => (
+                        node,
+                        seen.evaluate_health(node, min_down_after, self.replace_after),
+                    ),
+                }
             })
             .filter(|(node, health)| *health != node.health)
             .filter(|(node, health)| {

@@ -116,6 +116,14 @@ impl Observation {
         (self.response, self.is_inherited) = (Some(response), false);
     }
 
+    /// Returns whether the node has ignored a new leader for a whole round, and other nodes for the
+    /// shortest timeout.
+    pub fn is_reported_silent(&self) -> bool {
+        self.is_inherited
+            && self.silence > PROBE_INTERVAL
+            && self.reported_silence >= MIN_DOWN_AFTER
+    }
+
     pub fn evaluate_health(
         &self,
         node: &NodeEntry,
