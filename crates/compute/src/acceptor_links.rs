@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
 
 use crate::acceptor_connection::AcceptorConnection;
+use crate::acceptor_rejoins::rejoin_acceptor;
 use crate::writer_handle::{WriterDirectory, WriterHandle};
 
 const TRANSFER_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -88,9 +89,8 @@ async fn maintain_link(links: Rc<AcceptorLinks>, acceptor: Peer) {
                 let connection =
                     AcceptorConnection::new(sender.clone(), links.large_append_queue.clone());
                 links.set_connection(&acceptor, Some(connection.clone()));
-                list_users().for_each(|writer| {
-                    writer.update(|machine, _| machine.handle_acceptor_connected(&acceptor.id))
-                });
+                let (peer, writers) = (acceptor.clone(), list_users().collect());
+                let rejoin = spawn_local(async move { rejoin_acceptor(&peer, writers).await });
                 while let Ok((database, message)) = receiver.receive().await {
                     connection.observe_reply(database, &message);
                     if !deliver_message(&links.directory, &acceptor, database, message) {
@@ -98,6 +98,7 @@ async fn maintain_link(links: Rc<AcceptorLinks>, acceptor: Peer) {
                     }
                     backoff.reset();
                 }
+                rejoin.abort();
                 tracing::info!(acceptor = %acceptor.id, "lost the connection to an acceptor");
                 links.set_connection(&acceptor, None);
                 let is_transfer_interrupted = sender.get_queued_size() >= MIN_INTERRUPTED_SIZE;

@@ -19,6 +19,7 @@
 
 mod acceptor_connection;
 mod acceptor_links;
+mod acceptor_rejoins;
 mod activity;
 mod candidate_links;
 mod coalescing;

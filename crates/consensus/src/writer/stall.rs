@@ -61,6 +61,22 @@ impl Stall {
 }
 
 impl Writer {
+    /// Returns whether an election is in progress, or a reply has waited for a whole check interval.
+    pub fn is_blocked_by_acceptors(&self) -> bool {
+        self.proposer
+            .as_ref()
+            .is_some_and(|it| !it.is_start_committed())
+            || self.stall.as_ref().is_some_and(|it| it.check_count > 0)
+    }
+
+    pub fn is_connected_to(&self, acceptor: &NodeId) -> bool {
+        (self.proposer.as_ref()).is_some_and(|it| it.is_connected_to(acceptor))
+    }
+
+    pub fn is_acceptor_behind(&self, acceptor: &NodeId) -> bool {
+        (self.proposer.as_ref()).is_some_and(|it| it.is_acceptor_behind(acceptor))
+    }
+
     /// The connection to `acceptor` has moved part of a large message, of this or another database.
     pub fn handle_acceptor_transfer(&mut self, acceptor: &NodeId) {
         let Some(proposer) = &mut self.proposer else {

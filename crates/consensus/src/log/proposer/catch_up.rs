@@ -12,6 +12,16 @@ use super::Proposer;
 use super::link::{Link, PendingRead, Stream};
 
 impl Proposer {
+    pub fn is_connected_to(&self, acceptor: &NodeId) -> bool {
+        (self.links.iter()).any(|link| link.id == *acceptor && link.is_connected)
+    }
+
+    /// Returns whether `acceptor` is a member that does not count for every commit yet.
+    pub fn is_acceptor_behind(&self, acceptor: &NodeId) -> bool {
+        let commit_lsn = Some(self.get_commit_lsn());
+        (self.links.iter()).any(|link| link.id == *acceptor && link.get_counted_lsn() < commit_lsn)
+    }
+
     pub(super) fn is_lagging(&self, stream: &Stream) -> bool {
         stream.sent_lsn < self.tail.get_base_lsn() && stream.fetched_records.is_empty()
     }
