@@ -5,6 +5,7 @@ mod advisory_locks;
 mod clients;
 mod copy_batches;
 mod failover;
+mod first_answers;
 mod fleet_migration;
 mod handoff;
 mod idle_leases;

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::{LinkId, answer_for_unknown_writer};
 use tenure_node::links::Links;
-use tenure_protocol::messages::session::{GatewayMessage, SessionService, WriterMessage};
+use tenure_protocol::messages::session::{
+    GatewayMessage, SessionCommand, SessionService, WriterMessage,
+};
 use tenure_protocol::{ClusterVersion, WriterId};
 use tenure_rpc::{FairSender, Incoming};
 
@@ -53,6 +55,13 @@ impl GatewayLinks {
         let mut message_count = 0u32;
         while let Ok((id, message)) = receiver.receive().await {
             if let Some(writer) = directory.get_writer(id) {
+                if matches!(
+                    message,
+                    GatewayMessage::Session(_, SessionCommand::CheckProgress(_))
+                ) && writer.is_waiting_for_first_pages()
+                {
+                    continue;
+                }
                 writer.update(|machine, now| {
                     let is_watch = matches!(message, GatewayMessage::Watch);
                     machine.handle_gateway_message(link, message, now);

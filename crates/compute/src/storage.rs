@@ -164,6 +164,7 @@ impl Storage for WriterStorage {
         let (context, writer) = (Rc::clone(&self.context), Rc::clone(&self.writer));
         let prefetcher = Rc::clone(&self.prefetcher);
         Box::pin(async move {
+            let _fetch = writer.begin_fetch();
             prefetcher.record_fetch(page_numbers.len());
             let pages = (context.pages).fetch_pages(&writer, &page_numbers, lsn, last_written_lsn);
             Ok(pages.await?)

@@ -19,6 +19,9 @@ use crate::scheduler::Scheduler;
 /// The writer of a wake or failover counts as starting until it has run requests in this many turns.
 const STARTING_EXECUTION_COUNT: u8 = 3;
 
+/// A statement that needs more page fetches than this is long by itself.
+const MAX_STARTING_FETCH_COUNT: u64 = 64;
+
 pub struct WriterHandle {
     pub id: WriterId,
     pub database: DatabaseId,
@@ -30,6 +33,9 @@ pub struct WriterHandle {
     scheduler: Rc<Scheduler>,
     is_queued: Cell<bool>,
     remaining_starting_count: Cell<u8>,
+    fetch_count: Cell<u64>,
+    /// Each page fetch in progress holds a clone.
+    fetch_token: Rc<()>,
 }
 
 enum Engine {
@@ -54,6 +60,8 @@ impl WriterHandle {
             engine: RefCell::new(Engine::Unopened),
             scheduler,
             is_queued: Cell::new(false),
+            fetch_count: Cell::new(0),
+            fetch_token: Rc::default(),
         }
     }
 
@@ -77,6 +85,17 @@ impl WriterHandle {
 
     pub fn record_execution(&self) {
         (self.remaining_starting_count).update(|count| count.saturating_sub(1));
+    }
+
+    /// The page fetch counts as in progress until the result is dropped.
+    pub fn begin_fetch(&self) -> Rc<()> {
+        self.fetch_count.update(|count| count + 1);
+        Rc::clone(&self.fetch_token)
+    }
+
+    pub fn is_waiting_for_first_pages(&self) -> bool {
+        Rc::strong_count(&self.fetch_token) > 1
+            && self.fetch_count.get() <= MAX_STARTING_FETCH_COUNT
     }
 
     /// Ends a batch of events. The next event queues another turn.

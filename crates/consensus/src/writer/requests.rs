@@ -235,7 +235,13 @@ impl Writer {
             SessionCommand::ReadNotifications(read) if self.is_admitting() => self
                 .actions
                 .push_back(Action::ReadNotifications(session_id, read)),
-            SessionCommand::Continue(_) | SessionCommand::ReadNotifications(_) => {}
+            SessionCommand::CheckProgress(id) if is_running(self, id) => {
+                let response = SessionResponse::Running(());
+                (self.actions).push_back(Action::respond(link, session_id, id, response));
+            }
+            SessionCommand::CheckProgress(_)
+            | SessionCommand::Continue(_)
+            | SessionCommand::ReadNotifications(_) => {}
             SessionCommand::ExpectTransaction(expected) => {
                 self.abort_unexpected_work(session_id, expected)
             }

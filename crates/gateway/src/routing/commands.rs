@@ -11,6 +11,7 @@ use tenure_protocol::statement::{PragmaSet, Reply, Request, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::attachment::Phase;
+use super::first_answer::FirstAnswer;
 use super::idle_leases::DeferredRequest;
 use super::interrupts::{Interrupt, is_bookkeeping};
 use super::partial_results::{DeliveredSteps, may_create_session_state};
@@ -36,6 +37,8 @@ pub(super) struct Session {
     /// When its last command ended.
     pub idle_since: Duration,
     pub deferred_request: Option<Box<DeferredRequest>>,
+    /// Set until the session's first statement is answered or known to run.
+    pub first_answer: Option<FirstAnswer>,
 }
 
 /// An `Open` until the session has its lease, and an `Execute` afterwards.
@@ -95,6 +98,7 @@ impl Session {
             is_lease_retained: false,
             idle_since: Duration::ZERO,
             deferred_request: None,
+            first_answer: None,
         }
     }
 
@@ -303,7 +307,14 @@ impl Router {
         {
             return self.advance_termination(id, error, &response, now);
         }
+        if !matches!(
+            response,
+            SessionResponse::Reply(_) | SessionResponse::NotExecuted
+        ) {
+            session.first_answer = None;
+        }
         match response {
+            SessionResponse::Running(()) => {}
             SessionResponse::Opened => self.finish_acquisition(id, now),
             SessionResponse::TooManySessions { max_sessions } => {
                 let message = format!("the database has reached max_sessions ({max_sessions})");
@@ -330,6 +341,7 @@ impl Router {
                 let involves_lock =
                     session.pins.has_advisory_lock || reply.state.advisory_locks.is_some();
                 session.adopt_state(&reply);
+                session.charge_first_answer(now);
                 if let Some(command) = &mut session.command {
                     (reply.error.iter_mut()).for_each(|error| command.correct_cancel_error(error));
                     command.prepend_earlier_result(&mut reply);
@@ -441,7 +453,7 @@ impl Router {
         if session.transaction.is_some() && has_lost_transactions {
             return self.fail_command(id, now);
         }
-        let deadline = command.deadline;
+        let (deadline, awaits_first_answer) = (command.deadline, session.first_answer.is_some());
         // An `Open` right behind the `Attach` saves a round trip, and a writer can always refuse it.
         let is_early_open = !session.has_lease && matches!(phase, Phase::Attaching { .. });
         if let Some(recipient) = recipient.filter(|_| is_admitted || is_early_open) {
@@ -460,6 +472,9 @@ impl Router {
         } else {
             self.held.insert(command.submission_index, id);
             self.request_deferred_lookup(now);
+        }
+        if awaits_first_answer {
+            self.check_first_answer(id, now);
         }
         self.watch_pending_writer(now);
         let stall_at = now + STALL_TIMEOUT;
@@ -491,7 +506,7 @@ impl Router {
             && let Some(command) = session.command.take()
         {
             self.held.remove(&command.submission_index);
-            session.idle_since = now;
+            (session.idle_since, session.first_answer) = (now, None);
             let delivery = command.into_failure(error, session.transaction.is_some());
             self.actions.push_back(Action::Deliver(id, delivery));
             self.schedule_release(id);

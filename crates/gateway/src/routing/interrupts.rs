@@ -193,7 +193,7 @@ impl Router {
     }
 
     /// A writer that has handed off hears of the session through no later message.
-    fn abort_late_read(&mut self, id: SessionId) {
+    pub(super) fn abort_late_read(&mut self, id: SessionId) {
         if self.sessions[&id].get_recipient().map(|at| at.writer) != self.get_writer() {
             self.send_to_recipient(id, |_| SessionCommand::ExpectTransaction(None));
         }

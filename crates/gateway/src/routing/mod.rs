@@ -19,6 +19,7 @@ mod advisory_locks;
 mod attachment;
 mod commands;
 mod failures;
+mod first_answer;
 mod idle_leases;
 mod interrupts;
 mod notifications;

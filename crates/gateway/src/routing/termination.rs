@@ -83,6 +83,7 @@ impl Router {
     ) {
         match response {
             SessionResponse::Partial(_) => self.continue_request(id, now),
+            SessionResponse::Running(()) => {}
             _ => self.terminate_session(id, error, now),
         }
     }

@@ -65,6 +65,9 @@ impl Router {
         {
             self.check_interrupt(id, now);
         }
+        for id in self.find_sessions(|it| it.first_answer.is_some() && it.command.is_some()) {
+            self.check_first_answer(id, now);
+        }
         self.expire_unconfirmed_locks(now);
         self.release_idle_leases(now);
         if self.get_phase() != Phase::Frozen {

@@ -145,6 +145,7 @@ impl<'a> LoginAttempt<'a> {
                 return Err(create_refusal("the writer did not grant a lease"));
             }
         }
+        handle.limit_first_answer(deadline.saturating_duration_since(Instant::now()));
         Ok((handle, parameters))
     }
 }

@@ -175,6 +175,7 @@ impl State {
         let is_serving = matches!(self.notice, Some(Notice::Serving(_)));
         match command {
             SessionCommand::ReadNotifications(..) => unreachable!("no session listens"),
+            SessionCommand::CheckProgress(id) => Some((id, SessionResponse::Running(()))),
             SessionCommand::Open(id) if !is_serving => Some((id, SessionResponse::NotExecuted)),
             SessionCommand::Open(id) => match self.max_sessions {
                 Some(max_sessions) if self.leases.len() >= max_sessions as usize => {

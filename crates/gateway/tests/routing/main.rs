@@ -1,6 +1,7 @@
 //! Scripts for the routing state machine. Each line is an event and all the actions it causes.
 
 mod advisory_locks;
+mod first_answers;
 mod idle_leases;
 mod partial_results;
 mod pending_writers;

@@ -163,6 +163,9 @@ pub enum SessionCommand {
     /// Independent of the session's requests. Only a serving writer takes it.
     #[serde(with = "VariantSince::<5>")]
     ReadNotifications(NotificationRead),
+    /// Gets [`SessionResponse::Running`] if the request runs, unless the writer waits for its first pages.
+    #[serde(with = "VariantSince::<7>")]
+    CheckProgress(RequestId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -212,6 +215,8 @@ pub enum SessionResponse {
     Partial(Vec<Output>),
     Reply(Reply),
     Suspended(Box<Suspension>),
+    #[serde(with = "VariantSince::<7>")]
+    Running(()),
 }
 
 /// A request that a handoff stopped between two steps. The gateway sends the remaining steps, even

@@ -28,6 +28,7 @@ use super::links::Links;
 use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::network::{CONNECT_TIMEOUT, Call, Sender, Stream, call_path};
+use crate::runtime::random::{draw_bool, draw_duration};
 use crate::runtime::{
     NodeIndex, Signal, get_current_node, get_local_time, run_with_timeout, spawn, trace,
 };
@@ -78,6 +79,14 @@ pub async fn run_gateway() {
         gateway.revoked.wait_until(is_revoked).await;
         record_event(Event::GatewayRevoked);
         gateway.close_all_sessions();
+    }
+}
+
+/// Only a fault can make a login slow.
+fn draw_remaining_login_time() -> Duration {
+    match get_cluster().scenario.faults.is_empty() || draw_bool(50) {
+        true => HOLD_TIMEOUT,
+        false => draw_duration(1, 2_000_000),
     }
 }
 
@@ -150,6 +159,9 @@ impl Gateway {
                 }
                 Action::Deliver(session, delivery) => {
                     trace!("session {session} gets {delivery:?}");
+                    if delivery == Delivery::Opened {
+                        router.limit_first_answer(session, draw_remaining_login_time());
+                    }
                     get_cluster().oracle.record_delivery(id, session, &delivery);
                     if let Some(mailbox) = self.mailboxes.borrow().get(&session) {
                         let _ = mailbox.unbounded_send(delivery);
