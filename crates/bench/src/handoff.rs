@@ -197,6 +197,9 @@ pub async fn run_handoff(
         Err(error @ Error::AdminRefused { .. }) => {
             return Ok(json!({ "state": "refused", "error": error.to_string() }));
         }
+        Err(error @ Error::AdminUnreachable(_)) => {
+            return Ok(json!({ "state": "unanswered", "error": error.to_string() }));
+        }
         result => result?,
     };
     let path = format!("{path}/{}", status["id"].to_string().trim_matches('"'));
