@@ -1,7 +1,8 @@
 //! What the commits after the oldest open snapshot have changed.
 //!
 //! It answers two questions about a snapshot: whether a [`ReadSet`] still holds, and whether a row that
-//! a statement has locked is newer. Where it has dropped the details, it reports a change.
+//! a statement has locked is newer. Where it has dropped the details, it reports a change. The newest
+//! commits have their records, older ones only their keys, and the oldest only their trees.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::version::FieldSince;
 
+use crate::key_log::{KeyLog, KeyOperation, LoggedKey, MAX_KEY_SIZE};
 use crate::prefix_index::{KeyUse, PrefixIndex};
 use crate::removals::RemovalDelta;
 use crate::{
@@ -21,8 +23,10 @@ use crate::{
     SkippingScans, TreeId, TreeSchema,
 };
 
-/// Past this size, the oldest commits count as changes of their whole trees. The removals may take as much again.
+/// Past this size, the oldest commits keep only their keys. The removals may take as much again.
 const MAX_SIZE: usize = 32 << 20;
+/// Past this size, the oldest keys count as changes of their whole trees. It holds about two million short keys.
+const MAX_KEY_LOG_SIZE: usize = 160 << 20;
 /// A filter takes the fields after this many bytes of a record as changed.
 const MAX_RECORD_SIZE: usize = 2048;
 /// Replaces [`MAX_RECORD_SIZE`] for a new record of a job queue whose sort key or condition follows a payload.
@@ -69,7 +73,9 @@ pub struct CommitDelta {
 pub struct CommitIndex {
     /// In ascending order of LSN. The transactions of one log record share theirs.
     entries: VecDeque<Entry>,
-    /// Covers all `entries`, and answers most questions.
+    /// Has the commits before `entries`.
+    key_log: KeyLog,
+    /// Covers `entries` and `key_log`, and answers most questions.
     prefixes: PrefixIndex,
     /// The last write of each key in the first `indexed_count` of `entries`. Only reads of ranges need this
     /// ordered index, so it grows only as fast as its absence costs time.
@@ -95,28 +101,37 @@ pub struct CommitIndex {
 }
 
 impl Commit {
-    fn iter_keys(&self) -> impl Iterator<Item = (TreeId, &Key, &'static [KeyUse])> {
-        const DELETE_USES: &[KeyUse] = &[KeyUse::Write, KeyUse::Delete];
-        let writes = self.writes.iter().map(|write| match write.new_record {
-            Some(_) => (write.tree, &write.key, &[KeyUse::Write][..]),
-            None => (write.tree, &write.key, DELETE_USES),
-        });
-        writes.chain(self.key_locks.iter().map(|(tree, key, mode)| match mode {
-            LockMode::KeyShare => (*tree, key, &[KeyUse::Share][..]),
-            _ => (*tree, key, DELETE_USES),
-        }))
+    fn iter_keys(&self) -> impl Iterator<Item = LoggedKey<'_>> {
+        let writes =
+            (self.writes.iter()).map(|it| (it.tree, &it.key, KeyOperation::from_write(it)));
+        let locks = (self.key_locks.iter())
+            .map(|(tree, key, mode)| (*tree, key, KeyOperation::from_lock(*mode)));
+        writes.chain(locks).map(|(tree, key, operation)| LoggedKey {
+            lsn: self.lsn,
+            tree,
+            key,
+            operation,
+        })
     }
 
     fn compute_size(&self) -> usize {
-        let key_sizes = self
-            .iter_keys()
-            .map(|(_, key, _)| 2 * (size_of::<RowWrite>() + key.get_heap_size()));
+        let keys =
+            (self.writes.iter().map(|it| &it.key)).chain(self.key_locks.iter().map(|it| &it.1));
+        let key_sizes = keys.map(|key| 2 * (size_of::<RowWrite>() + key.get_heap_size()));
         let record_sizes = (self.writes.iter())
             .flat_map(|it| it.old_record.iter().chain(&it.new_record))
             .map(Bytes::len);
         size_of::<Self>()
             + record_sizes.chain(key_sizes).sum::<usize>()
             + self.reads.as_ref().map_or(0, |it| it.get_size())
+    }
+}
+
+fn list_uses(operation: KeyOperation) -> &'static [KeyUse] {
+    match operation {
+        KeyOperation::Insert | KeyOperation::Update => &[KeyUse::Write],
+        KeyOperation::Delete | KeyOperation::DeleteLock => &[KeyUse::Write, KeyUse::Delete],
+        KeyOperation::ShareLock => &[KeyUse::Share],
     }
 }
 
@@ -208,8 +223,9 @@ impl CommitIndex {
 
     fn add_commit(&mut self, commit: Arc<Commit>) {
         let (lsn, size, start_key_count) = (commit.lsn, commit.compute_size(), self.key_count);
-        for (tree, key, uses) in commit.iter_keys() {
-            (uses.iter()).for_each(|it| self.prefixes.record_use(tree, key, *it, lsn));
+        for key in commit.iter_keys() {
+            (list_uses(key.operation).iter())
+                .for_each(|it| self.prefixes.record_use(key.tree, key.key, *it, lsn));
             self.key_count += 1;
         }
         if (commit.reads.as_ref()).is_some_and(|it| it.serial_lsn.is_some()) {
@@ -222,7 +238,7 @@ impl CommitIndex {
             size,
             start_key_count,
         });
-        self.shrink_to(MAX_SIZE);
+        self.evict_commits(MAX_SIZE, MAX_KEY_LOG_SIZE);
         self.extend_ordered_index();
     }
 
@@ -261,9 +277,16 @@ impl CommitIndex {
             true => 0,
             false => self.entries.len().saturating_sub(MAX_REMOVAL_COUNT),
         };
+        while self.key_log.has_chunk_through(lsn) {
+            self.key_log.remove_oldest_chunk(|_| {});
+            if min_count > 0 {
+                break;
+            }
+        }
         while self.entries.len() > min_count && self.entries.front().is_some_and(is_obsolete) {
             self.remove_oldest_commit();
         }
+        self.trim_prefixes();
         if self.last_tree_change_lsn <= lsn {
             self.tree_change_lsns.clear();
         }
@@ -271,27 +294,55 @@ impl CommitIndex {
 
     /// Replaces the oldest commits by changes of their whole trees, until `max_size` bytes are left.
     pub fn shrink_to(&mut self, max_size: usize) {
+        self.evict_commits(max_size, 0);
+    }
+
+    /// Reduces the oldest commits to their keys until `max_size` bytes are left, and the oldest keys to their
+    /// trees until `max_key_log_size` bytes are left.
+    pub fn evict_commits(&mut self, max_size: usize, max_key_log_size: usize) {
         self.removals.shrink_to(max_size);
+        if self.size <= max_size && self.key_log.get_size() <= max_key_log_size {
+            return;
+        }
         while self.size > max_size
             && let Some(commit) = self.remove_oldest_commit()
         {
-            for (tree, ..) in commit.iter_keys() {
-                self.record_tree_change(commit.lsn, tree);
+            // Only `entries` can have the reads and the serial order that `SKIP LOCKED` needs.
+            let is_logged =
+                commit.reads.is_none() && commit.iter_keys().all(|it| it.key.len() <= MAX_KEY_SIZE);
+            for key in commit.iter_keys() {
+                match is_logged {
+                    true => self.key_log.push_key(key),
+                    false => self.record_tree_change(key.lsn, key.tree),
+                }
             }
         }
+        let mut key_log = std::mem::take(&mut self.key_log);
+        while key_log.get_size() > max_key_log_size {
+            key_log.remove_oldest_chunk(|key| self.record_tree_change(key.lsn, key.tree));
+        }
+        self.key_log = key_log;
+        self.trim_prefixes();
+    }
+
+    fn get_first_lsn(&self) -> Option<Lsn> {
+        (self.key_log.get_first_lsn()).or_else(|| self.entries.front().map(|entry| entry.lsn))
+    }
+
+    fn trim_prefixes(&mut self) {
+        let first_lsn = self.get_first_lsn().unwrap_or(Lsn(u64::MAX));
+        (self.prefixes).remove_through(Lsn(first_lsn.0.saturating_sub(1)));
     }
 
     fn remove_oldest_commit(&mut self) -> Option<Arc<Commit>> {
         let Entry { commit, size, .. } = self.entries.pop_front()?;
         self.size -= size;
-        if (self.entries.front()).is_none_or(|next| next.lsn > commit.lsn) {
-            self.prefixes.remove_through(commit.lsn);
-        }
         if self.indexed_count == 1 {
             self.keys.clear();
         }
         self.indexed_count = self.indexed_count.saturating_sub(1);
-        for (tree, key, _) in commit.iter_keys().take_while(|_| self.indexed_count > 0) {
+        for LoggedKey { tree, key, .. } in commit.iter_keys().take_while(|_| self.indexed_count > 0)
+        {
             if let Some(keys) = self.keys.get_mut(&tree)
                 && keys.get(key).is_some_and(|it| *it <= commit.lsn)
             {
@@ -306,11 +357,8 @@ impl CommitIndex {
     pub fn is_stale(&self, tree: TreeId, lock_key: &[u8], mode: LockMode, since: Lsn) -> bool {
         let has_use = |key_use: &KeyUse| {
             (self.prefixes.has_use(tree, lock_key, *key_use, since)).unwrap_or_else(|| {
-                (self.entries.range(self.find_first_index(since)..))
-                    .flat_map(|entry| entry.commit.iter_keys())
-                    .any(|(other_tree, key, uses)| {
-                        other_tree == tree && key.starts_with(lock_key) && uses.contains(key_use)
-                    })
+                (self.iter_prefixed_keys(tree, lock_key, since))
+                    .any(|it| list_uses(it.operation).contains(key_use))
             })
         };
         mode != LockMode::DuplicateCheck
@@ -318,7 +366,26 @@ impl CommitIndex {
                 || self.has_commit_after(since) && list_required_uses(mode).iter().any(has_use))
     }
 
-    /// Iterates over the LSN, the writes and the reads of each commit after the snapshot `since`.
+    /// Iterates over the keys of `tree` that start with `prefix`, in the commits after the snapshot `since`.
+    fn iter_prefixed_keys(
+        &self,
+        tree: TreeId,
+        prefix: &[u8],
+        since: Lsn,
+    ) -> impl Iterator<Item = LoggedKey<'_>> {
+        (self.entries.range(self.find_first_index(since)..))
+            .flat_map(|entry| entry.commit.iter_keys())
+            .chain(self.key_log.iter_keys_since(since))
+            .filter(move |it| it.tree == tree && it.key.starts_with(prefix))
+    }
+
+    /// Returns whether [`Self::iter_commits_since`] may omit a write to `tree`.
+    pub(crate) fn lacks_records(&self, tree: TreeId, since: Lsn) -> bool {
+        self.has_tree_changed(tree, since)
+            || (self.key_log.iter_keys_since(since)).any(|it| it.tree == tree)
+    }
+
+    /// Iterates over the LSN, the writes and the reads of each commit after the snapshot `since` that has its records.
     pub(crate) fn iter_commits_since(
         &self,
         since: Lsn,
@@ -342,27 +409,26 @@ impl CommitIndex {
     /// Returns whether a commit after `serial_lsn` may have read one of `writes`. Those are sorted by tree and key.
     pub fn has_read_since(&self, serial_lsn: Lsn, writes: &[RowWrite]) -> bool {
         // The reads of a commit that has written pages, or that has been evicted, are unknown.
-        self.floor_lsn.max(self.last_tree_change_lsn) > serial_lsn
+        (self.floor_lsn.max(self.last_tree_change_lsn)).max(self.key_log.get_last_lsn())
+            > serial_lsn
             || (self.iter_commits_since(serial_lsn))
                 .any(|(.., reads)| reads.is_none_or(|it| it.is_affected_by(writes)))
     }
 
     /// Returns the LSN of the last commit that it has.
     pub fn get_last_lsn(&self) -> Lsn {
-        self.entries.back().map_or(Lsn::ZERO, |entry| entry.lsn)
+        (self.entries.back()).map_or_else(|| self.key_log.get_last_lsn(), |entry| entry.lsn)
     }
 
     /// Returns whether a known commit after the snapshot `since` has inserted an entry that starts with `lock_key`.
     pub fn has_inserted(&self, tree: TreeId, lock_key: &[u8], since: Lsn) -> bool {
         self.is_stale(tree, lock_key, LockMode::Write, since)
-            && (self
-                .iter_commits_since(since)
-                .flat_map(|(_, writes, _)| writes))
-            .any(|it| it.tree == tree && it.old_record.is_none() && it.key.starts_with(lock_key))
+            && (self.iter_prefixed_keys(tree, lock_key, since))
+                .any(|it| it.operation == KeyOperation::Insert)
     }
 
     fn has_commit_after(&self, lsn: Lsn) -> bool {
-        self.entries.back().is_some_and(|last| last.lsn > lsn)
+        self.get_last_lsn() > lsn
     }
 
     /// Follows the row that has `key` at the snapshot `since` through all later commits.
@@ -386,7 +452,7 @@ impl CommitIndex {
             return false;
         }
         let mut start = self.find_first_index(since);
-        let key_count = self.count_keys_from(start);
+        let key_count = self.count_keys_from(start) + self.key_log.count_keys_since(since);
         let may_have_changed = |read: &Read| {
             let prefix = read.range.get_common_prefix();
             (self.prefixes).has_use(read.tree, prefix, KeyUse::Write, since) != Some(false)
@@ -408,6 +474,9 @@ impl CommitIndex {
             .range(start..)
             .flat_map(|entry| &entry.commit.writes))
         .any(|write| reads.is_affected_by(write))
+            || (self.key_log.iter_keys_since(since))
+                .filter_map(LoggedKey::to_write)
+                .any(|write| reads.is_affected_by(&write))
     }
 
     /// Returns true if no indexed write after `since` is in a range of `reads`. Returns false if one is,
@@ -460,11 +529,30 @@ impl CommitIndex {
 
     /// Estimates the bytes that the index has allocated.
     pub fn get_size(&self) -> usize {
-        self.size + self.removals.get_size()
+        self.size + self.key_log.get_size() + self.removals.get_size()
     }
 
     pub fn count_keys_since(&self, since: Lsn) -> u64 {
-        self.count_keys_from(self.find_first_index(since))
+        self.count_keys_from(self.find_first_index(since)) + self.key_log.count_keys_since(since)
+    }
+
+    /// Iterates over one commit for each log record after `since` in the key log, with its size.
+    fn iter_logged_commits(&self, since: Lsn) -> impl Iterator<Item = (Arc<Commit>, usize)> {
+        let mut keys = self.key_log.iter_keys_since(since).peekable();
+        std::iter::from_fn(move || {
+            let mut commit = Commit {
+                lsn: keys.peek()?.lsn,
+                writes: Vec::new(),
+                key_locks: Vec::new(),
+                reads: None,
+            };
+            while let Some(key) = keys.next_if(|key| key.lsn == commit.lsn) {
+                commit.writes.extend(key.to_write());
+                commit.key_locks.extend(key.to_lock());
+            }
+            let size = commit.compute_size();
+            Some((Arc::new(commit), size))
+        })
     }
 
     /// Takes the commits of whole log records while `remaining_size` is positive, and subtracts their
@@ -472,20 +560,22 @@ impl CommitIndex {
     pub fn export_since(&self, since: &mut Lsn, remaining_size: &mut usize) -> CommitDelta {
         let (mut commits, start_lsn) = (Vec::new(), *since);
         let max_lsn = self.removals.find_lsn_at_size(start_lsn, *remaining_size);
-        let first_lsn = self.entries.front().map(|entry| entry.commit.lsn);
+        let first_lsn = self.get_first_lsn();
         // The removals outlast the commits that `shrink_to` has evicted.
         if first_lsn.is_none_or(|lsn| lsn > start_lsn) && *remaining_size > 0 {
             let evicted_lsn = first_lsn.map_or(self.removals.get_last_lsn(), |lsn| Lsn(lsn.0 - 1));
             *since = start_lsn.max(max_lsn.map_or(evicted_lsn, |lsn| lsn.min(evicted_lsn)));
         }
-        for Entry { commit, size, .. } in self.entries.range(self.find_first_index(*since)..) {
+        let entries = (self.entries.range(self.find_first_index(*since)..))
+            .map(|entry| (entry.commit.clone(), entry.size));
+        for (commit, size) in self.iter_logged_commits(*since).chain(entries) {
             let is_full = *remaining_size == 0 || max_lsn.is_some_and(|lsn| lsn <= *since);
             if is_full && commit.lsn > *since {
                 break;
             }
-            *remaining_size = remaining_size.saturating_sub(*size);
+            *remaining_size = remaining_size.saturating_sub(size);
             *since = commit.lsn;
-            commits.push(commit.clone());
+            commits.push(commit);
         }
         CommitDelta {
             commits,
@@ -497,11 +587,8 @@ impl CommitIndex {
 
     /// Fails if the commits of `delta` do not follow those of the index in ascending order.
     pub fn import(&mut self, delta: CommitDelta) -> Result<(), String> {
-        let commits = self.entries.back().map(|entry| &entry.commit).into_iter();
-        if !commits
-            .chain(&delta.commits)
-            .is_sorted_by_key(|commit| commit.lsn)
-        {
+        let lsns = delta.commits.iter().map(|commit| commit.lsn);
+        if !std::iter::once(self.get_last_lsn()).chain(lsns).is_sorted() {
             return Err("the LSNs of the imported commits do not ascend".into());
         }
         self.removals.import_delta(delta.removals)?;

@@ -9,6 +9,7 @@ mod buffer;
 mod commit_index;
 mod key;
 mod key_encoding;
+mod key_log;
 mod locks;
 mod log_suffix;
 mod merge;

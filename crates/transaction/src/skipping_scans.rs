@@ -137,7 +137,7 @@ impl Scans {
 
     /// Returns the LSN before the first commit that they may have missed.
     fn find_last_valid_lsn(&self, commits: &CommitIndex) -> Option<Lsn> {
-        if (self.reads.iter()).any(|read| commits.has_tree_changed(read.tree, self.valid_lsn)) {
+        if (self.reads.iter()).any(|read| commits.lacks_records(read.tree, self.valid_lsn)) {
             return Some(self.valid_lsn);
         }
         (commits.iter_commits_since(self.valid_lsn))

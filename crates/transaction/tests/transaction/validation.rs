@@ -142,19 +142,33 @@ proptest! {
             moved_index.import(postcard::from_bytes_exact(&delta).unwrap()).unwrap();
         }
         prop_assert!(CommitIndex::default().import(index.export_since(&mut Lsn(0), &mut 1_000_000)).is_ok());
+        // One index has only the keys of its older commits, and has moved to another writer in that state.
+        let (mut key_index, mut moved_key_index) = (CommitIndex::default(), CommitIndex::default());
+        key_index.import(index.export_since(&mut Lsn(0), &mut 1_000_000)).unwrap();
+        key_index.evict_commits(index.get_size() / 2, usize::MAX);
+        let mut exported_lsn = Lsn(0);
+        while key_index.count_keys_since(exported_lsn) > 0 {
+            moved_key_index.import(key_index.export_since(&mut exported_lsn, &mut 1)).unwrap();
+        }
         let max_size = index.get_size() / 2;
         index.shrink_to(max_size);
         prop_assert!(index.get_size() <= max_size);
         let read_set = create_read_set(&reads);
         for snapshot in 0..=commits.len() {
-            let check_answer = |expected: bool, ask: &dyn Fn(&CommitIndex, Lsn) -> bool| {
+            let check_answer = |expected: bool, expected_by_key: bool, ask: &dyn Fn(&CommitIndex, Lsn) -> bool| {
                 let [exact, coarse] = [&moved_index, &index].map(|it| ask(it, Lsn(snapshot as u64)));
                 assert!(exact == expected || exact && snapshot < oldest_snapshot);
                 assert!(coarse || !expected);
+                let by_key = ask(&key_index, Lsn(snapshot as u64));
+                assert_eq!(by_key, ask(&moved_key_index, Lsn(snapshot as u64)));
+                assert!(by_key || !expected);
+                assert!(!by_key || expected_by_key || snapshot < oldest_snapshot);
             };
             let iter_new_writes = || commits[snapshot..].iter().flatten();
             let is_changed = iter_new_writes().any(|write| reads.iter().any(|it| it.is_changed_by(write)));
-            check_answer(is_changed, &|index, since| index.has_changed(&read_set, since));
+            let has_written_key = iter_new_writes()
+                .any(|write| reads.iter().any(|it| it.tree == write.tree && it.rowids.contains(&write.rowid)));
+            check_answer(is_changed, has_written_key, &|index, since| index.has_changed(&read_set, since));
             for probe in commits.iter().map(|writes| &writes[0]) {
                 let has_key = |write: &&ModelWrite| (write.tree, write.rowid) == (probe.tree, probe.rowid);
                 let is_written = iter_new_writes().any(|it| has_key(&it));
@@ -165,7 +179,7 @@ proptest! {
                     (LockMode::Delete, is_written || is_shared),
                 ] {
                     let key = Key::from_rowid(probe.rowid);
-                    check_answer(expected, &|index, since| index.is_stale(TreeId(probe.tree), &key, mode, since));
+                    check_answer(expected, expected, &|index, since| index.is_stale(TreeId(probe.tree), &key, mode, since));
                 }
             }
         }
@@ -192,7 +206,7 @@ proptest! {
 #[test]
 fn read_set_and_commit_index_bound_their_sizes() {
     let (mut read_set, mut index) = (ReadSet::default(), CommitIndex::default());
-    for rowid in 1..=300_000 {
+    for rowid in 1..=3_000_000 {
         let write = ModelWrite {
             tree: 2,
             rowid,
@@ -200,14 +214,50 @@ fn read_set_and_commit_index_bound_their_sizes() {
             new_row: Some([0, 0]),
         }
         .to_write();
-        read_set.add_range(write.tree, KeyRange::with_prefix(&write.key));
+        if rowid % 10 == 0 {
+            read_set.add_range(write.tree, KeyRange::with_prefix(&write.key));
+        }
         index.record_commit(Lsn(rowid as u64), [&write], []);
     }
-    assert!(read_set.get_size() <= 16 << 20 && index.get_size() <= 32 << 20);
+    assert!(read_set.get_size() <= 16 << 20 && index.get_size() <= 192 << 20);
     assert!(index.is_stale(TreeId(2), &Key::from_rowid(1), LockMode::Write, Lsn::ZERO));
     assert!(!index.is_stale(TreeId(3), &Key::from_rowid(1), LockMode::Write, Lsn::ZERO));
-    assert!(index.has_changed(&read_set, Lsn(299_999)));
-    assert!(!index.has_changed(&read_set, Lsn(300_000)));
+    assert!(index.has_changed(&read_set, Lsn(2_999_999)));
+    assert!(!index.has_changed(&read_set, Lsn(3_000_000)));
+}
+
+#[test]
+fn snapshot_before_280_000_commits_has_no_false_conflict() {
+    const KEYS_PER_COMMIT: i64 = 6;
+    let (mut index, record) = (CommitIndex::default(), Bytes::from(vec![0; 100]));
+    let create_write = |number: i64| RowWrite {
+        tree: TreeId(2),
+        key: Key::from_rowid(2 * number),
+        old_record: Some(record.clone()),
+        new_record: Some(record.clone()),
+        removal: None,
+    };
+    for commit in 0..280_000 {
+        let numbers = commit * KEYS_PER_COMMIT..(commit + 1) * KEYS_PER_COMMIT;
+        let writes = Vec::from_iter(numbers.map(create_write));
+        index.record_commit(Lsn(1 + commit as u64 / 10), &writes, []);
+    }
+    for (rowid, is_written) in [(0, true), (1, false), (1_000_000, true), (1_000_001, false)] {
+        let key = Key::from_rowid(rowid);
+        let mut reads = ReadSet::default();
+        reads.add_range(TreeId(2), KeyRange::with_prefix(&key));
+        assert_eq!(index.has_changed(&reads, Lsn::ZERO), is_written);
+        let is_stale = index.is_stale(TreeId(2), &key, LockMode::Write, Lsn::ZERO);
+        assert_eq!(is_stale, is_written);
+    }
+    for (end, is_written) in [(0, false), (1, true)] {
+        let mut reads = ReadSet::default();
+        let (start, end) = (Key::from_rowid(-5), Some(Key::from_rowid(end)));
+        reads.add_range(TreeId(2), KeyRange { start, end });
+        assert_eq!(index.has_changed(&reads, Lsn::ZERO), is_written);
+    }
+    index.remove_before(Lsn(28_000));
+    assert_eq!(index.get_size(), 0);
 }
 
 #[test]
