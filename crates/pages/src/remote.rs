@@ -115,6 +115,7 @@ impl PageProvider {
             };
             let started_at = tokio::time::Instant::now();
             task.count_wait();
+            task.get_resources().usage.run_ticket.take();
             let data = self.store.load_page(miss).await?;
             task.record_page_wait(started_at);
             page = <&Page>::try_from(&*data).ok().map(StampedPage::copy_from);

@@ -182,6 +182,9 @@ pub async fn run<Task: CoroutineTask, T>(
         coroutine: Some(coroutine),
     };
     while let Some(wait) = runner.resume() {
+        if !matches!(wait, Wait::TimeSlice) {
+            usage.run_ticket.take();
+        }
         match wait {
             Wait::Future(future) => {
                 task.count_wait();

@@ -22,6 +22,7 @@ use super::observation::observe_statement;
 use super::output::describe_plan;
 use super::placement::{QueryThread, choose_thread, is_streamed, start_on_worker};
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
+use super::run_queue::{RunMeasurement, prepare_in_turn};
 use super::scope::TransactionScope;
 use super::sequences::{Redefinition, enable_sequences, find_sequence_restart};
 use super::snapshots::{
@@ -205,15 +206,17 @@ async fn run_attempt(
             let (types, settings) = (&execution.parameter_types, &execution.settings);
             Box::pin(prepare_at_snapshot(scope, &execution.sql, types, settings)).await?
         }
-        None => prepare_execution(scope, execution).await?,
+        None => prepare_in_turn(scope, execution).await?,
     };
     if let Some(migration) = find_pending_migration(scope, attempts) {
-        drop(plan);
+        drop((plan, scope.context.task.usage.run_ticket.take()));
         Box::pin(run_pending_migration(scope, migration)).await?;
         return Err(AttemptFailure::Restart(Restart::Repeat));
     }
     let definition_tree = plan.find_definition_tree();
+    let measurement = RunMeasurement::start(&scope.context.task, &plan);
     let result = run_plan(scope, attempts, plan, execution, first_part_size).await;
+    measurement.finish(result.is_ok());
     let is_shown = match &result {
         Ok(_) => true,
         Err(AttemptFailure::Error(_)) => scope.context.task.control.get_interrupt().is_none(),

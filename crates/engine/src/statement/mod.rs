@@ -7,7 +7,7 @@
 //! - `attempts` undoes a statement that must restart, and waits for what it lacked.
 //! - `latest_snapshot_retry` runs a `REPEATABLE READ` statement at the head, for its constraints.
 //! - `exclusive` gives a transaction the whole database, and `snapshots` chooses what it sees.
-//! - `placement` chooses between the writer's thread and a worker for a query.
+//! - `placement` chooses between the writer's thread and a worker for a query, and `run_queue` limits how many long statements run.
 //! - `scope` gives a transaction a connection, and `output` collects what the client gets.
 
 pub mod advisory;
@@ -21,6 +21,7 @@ pub mod observation;
 pub mod output;
 pub mod placement;
 pub mod read_locks;
+mod run_queue;
 pub mod scope;
 pub mod sequences;
 pub mod snapshots;

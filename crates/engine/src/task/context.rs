@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicUsize;
 use tenure_pages::Storage;
 use tenure_runtime::cpu_share::CpuShare;
 use tenure_runtime::memory::{MemoryAccount, SqliteAccount};
+use tenure_runtime::run_queue::RunQueues;
 use tenure_runtime::spill_file::SpillSpace;
 use tenure_runtime::stall_budget::StallBudget;
 use tenure_sql::{OidHighWaterMark, TempOidCounter};
@@ -26,6 +27,7 @@ pub struct TaskContext {
     pub row_trackers: RowTrackers,
     pub cpu_share: CpuShare,
     pub stall_budget: StallBudget,
+    pub run_queues: RunQueues,
     /// Admits one translation at a time to a background thread.
     pub translation_queue: Arc<Semaphore>,
     /// Admits one call of a slow function at a time to a background thread.
@@ -81,6 +83,7 @@ impl TaskContext {
             row_trackers: RowTrackers::default(),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
+            run_queues: RunQueues::default(),
             translation_queue: Arc::new(Semaphore::new(1)),
             function_queue: budgets.function_queue,
             temp_space: Rc::new(TempSpace::new(&memory_account, budgets.temp_bytes, limits)),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::cpu_share::MIN_LARGE_VALUE_SIZE;
 use crate::memory::Reservation;
+use crate::run_queue::RunTicket;
 
 #[derive(Default)]
 pub struct ResourceUsage {
@@ -27,6 +28,8 @@ pub struct ResourceUsage {
     pub has_priority: Cell<bool>,
     /// It is not preempted before `cpu_time` exceeds this.
     pub min_preemption_time: Cell<Duration>,
+    /// Present while a long statement lacks only CPU time to finish.
+    pub run_ticket: Cell<Option<RunTicket>>,
 }
 
 impl ResourceUsage {
