@@ -3,7 +3,8 @@
 //! A statement needs a second connection only while another is suspended on the first. Each one parses
 //! the whole schema, so opening them freely turns a backlog into a collapse. The pool's capacity
 //! therefore falls with the schema's size, and statements queue beyond it. It still grows, one
-//! connection at a time, while all are held by statements that do not end.
+//! connection at a time, while all are held by statements that do not end. A commit never queues, since it
+//! holds the write lock: it may exceed the capacity, and statements leave it that further connection.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -94,6 +95,19 @@ impl ConnectionPool {
         pragmas: PragmaSet,
         schema_lsn: Lsn,
     ) -> Result<Option<Box<Connection>>, SqlError> {
+        let is_full = self.usage.slot_count.get() >= self.usage.capacity.get();
+        match is_full && self.get_idle_connection_count() <= 1 {
+            true => Ok(None),
+            false => self.take_connection(pragmas, schema_lsn).map(Some),
+        }
+    }
+
+    /// Ignores the capacity, for a commit or for work that never waits.
+    pub fn take_connection(
+        &self,
+        pragmas: PragmaSet,
+        schema_lsn: Lsn,
+    ) -> Result<Box<Connection>, SqlError> {
         let mut connections = self.idle_connections.borrow_mut();
         let has_pragmas = |idle: &IdleConnection| idle.connection.pragmas == pragmas;
         let can_open = connections.len() + self.usage.slot_count.get() < self.usage.capacity.get();
@@ -114,11 +128,10 @@ impl ConnectionPool {
         let index = find_warmest(&|lsn| lsn == Some(schema_lsn))
             .or_else(|| find_warmest(&|lsn| lsn < Some(schema_lsn)))
             .or((!can_open && !connections.is_empty()).then_some(0));
-        Ok(match index {
-            Some(index) => Some(self.assign_slot(connections.remove(index).connection)),
-            None if can_open => Some(self.assign_slot(self.open_connection()?)),
-            None => None,
-        })
+        Ok(self.assign_slot(match index {
+            Some(index) => connections.remove(index).connection,
+            None => self.open_connection()?,
+        }))
     }
 
     pub async fn wait_for_connection(

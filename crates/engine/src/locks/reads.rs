@@ -194,7 +194,7 @@ impl Locks {
                         .flatten()
                 })
                 .or_else(|| table.find_delayed_write(session, statement.reads, kind))
-                .or_else(|| self.find_running_commit(table, session, kind));
+                .or_else(|| self.find_running_commit(table, session, statement.reads, kind));
             match awaited {
                 Some(request) if statement.can_wait => return ReadLockOutcome::Wait(request),
                 Some(_) if !has_written => return ReadLockOutcome::Unlocked,
@@ -207,14 +207,15 @@ impl Locks {
         })
     }
 
-    /// A commit that waits for a page has already checked its writes against the read locks.
+    /// A commit that is being applied has already checked its writes against the read locks.
     fn find_running_commit(
         &self,
         table: &LockTable,
         session: SessionId,
+        reads: &ReadSet,
         kind: LockKind,
     ) -> Option<LockRequest> {
-        let committer = self.write_lock.get_committer()?;
+        let committer = self.write_lock.find_running_commit(reads)?;
         let request = LockRequest::new(LockTarget::Release(committer), LockMode::Share, kind);
         (!table.is_available(session, &request)).then_some(request)
     }
@@ -270,15 +271,14 @@ impl Locks {
     }
 
     /// Returns what `session` must wait for before it commits `writes`.
-    pub fn find_commit_conflict<'a>(
+    pub fn find_commit_conflict(
         &self,
         session: SessionId,
-        writes: impl IntoIterator<Item = &'a RowWrite>,
+        writes: &[RowWrite],
     ) -> Option<LockRequest> {
-        self.write_lock.start_commit(session);
         self.update_state(|state| {
             let conflict =
-                (writes.into_iter()).find_map(|write| state.table.delay_write(session, write));
+                (writes.iter()).find_map(|write| state.table.delay_write(session, write));
             if conflict.is_none() {
                 state.table.remove_exemptions_from(session);
             }

@@ -5,15 +5,20 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use tenure_protocol::SessionId;
+use tenure_transaction::{ReadSet, RowWrite};
+
+/// A larger commit counts as a change of its whole trees.
+const MAX_COMPARED_CHANGE_COUNT: usize = 256;
 
 #[derive(Default)]
 pub struct WriteLock {
     holder: Cell<Option<SessionId>>,
-    /// The holder, once it has started to commit a buffer.
-    committer: Cell<Option<SessionId>>,
+    /// The buffers that the holder has started to commit, each with the session that has its locks.
+    running_commits: RefCell<Vec<(SessionId, Arc<Vec<RowWrite>>)>>,
     can_be_bypassed: Cell<bool>,
     waiters: RefCell<VecDeque<(SessionId, Waker)>>,
 }
@@ -34,13 +39,16 @@ impl WriteLock {
         self.can_be_bypassed.get()
     }
 
-    pub(super) fn start_commit(&self, session: SessionId) {
-        self.committer
-            .update(|it| it.or(self.holder.get().filter(|holder| *holder == session)));
-    }
-
-    pub(super) fn get_committer(&self) -> Option<SessionId> {
-        self.committer.get()
+    /// Returns the session of a running commit that may affect `reads`.
+    pub(super) fn find_running_commit(&self, reads: &ReadSet) -> Option<SessionId> {
+        let affects_reads = |changes: &[RowWrite]| match changes.len() <= MAX_COMPARED_CHANGE_COUNT {
+            true => changes.iter().any(|change| reads.is_affected_by(change)),
+            false => (reads.iter())
+                .any(|read| (changes.binary_search_by_key(&read.tree, |it| it.tree)).is_ok()),
+        };
+        let commits = self.running_commits.borrow();
+        let (session, _) = commits.iter().find(|(_, changes)| affects_reads(changes))?;
+        Some(*session)
     }
 
     pub fn try_acquire(self: &Rc<Self>, session: SessionId) -> Option<WriteGuard> {
@@ -78,6 +86,12 @@ impl WriteLock {
 }
 
 impl WriteGuard {
+    /// `changes` are sorted by tree. Until the guard is dropped, a statement that would lock a read of them waits
+    /// for the locks of `session`.
+    pub fn add_running_commit(&self, session: SessionId, changes: Arc<Vec<RowWrite>>) {
+        (self.lock.running_commits.borrow_mut()).push((session, changes));
+    }
+
     pub fn allow_bypass(&self) {
         self.lock.can_be_bypassed.set(true);
     }
@@ -85,14 +99,12 @@ impl WriteGuard {
 
 impl Drop for WriteGuard {
     fn drop(&mut self) {
-        self.lock
-            .committer
-            .update(|it| it.filter(|session| *session != self.session));
         let mut waiters = self.lock.waiters.borrow_mut();
         if self.lock.holder.get() != Some(self.session) {
             return waiters.retain(|(session, _)| *session != self.session);
         }
         self.lock.can_be_bypassed.set(false);
+        self.lock.running_commits.borrow_mut().clear();
         if let Some((session, waker)) = waiters.pop_front() {
             self.lock.holder.set(Some(session));
             waker.wake();

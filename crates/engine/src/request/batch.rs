@@ -124,7 +124,7 @@ pub fn take_connection(shared: &DatabaseState, state: &SessionState) -> Option<B
         return None;
     }
     let schema_lsn = shared.store.get_head().schema_lsn;
-    let connection = (shared.pool.try_take_connection(state.pragmas, schema_lsn)).ok()??;
+    let connection = (shared.pool.take_connection(state.pragmas, schema_lsn)).ok()?;
     if connection.has_schema(schema_lsn) {
         return Some(connection);
     }

@@ -3,6 +3,7 @@
 //! One that has written nothing is serialized at its snapshot. Any other is serialized at its commit: its
 //! locks have kept the keys that it writes unchanged, and under `SERIALIZABLE` its reads are validated.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -74,7 +75,7 @@ pub async fn commit_transaction(
     if has_channel_action {
         check_channel_actions(scope)?;
     }
-    let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());
+    let changes = Arc::new(Vec::from_iter(scope.transaction.buffer.iter_changes()));
     if scope.transaction.page_writes.is_none() && changes.is_empty() {
         if has_inconsistent_reads(scope) {
             return Ok(CommitOutcome::Conflict);
@@ -165,7 +166,7 @@ pub fn are_all_deletions(changes: &[RowWrite]) -> bool {
 
 async fn commit_buffer(
     scope: &mut TransactionScope<'_>,
-    changes: &[RowWrite],
+    changes: &Arc<Vec<RowWrite>>,
 ) -> Result<CommitOutcome, SqlError> {
     let context @ RequestContext {
         shared,
@@ -218,7 +219,11 @@ async fn commit_buffer(
             continue;
         }
         let head = shared.store.get_head();
-        scope.acquire_connection(head.schema_lsn).await?;
+        write_guard.add_running_commit(*session, changes.clone());
+        if scope.connection.is_none() {
+            let pragmas = task.environment.state.get().pragmas;
+            *scope.connection = Some(shared.pool.take_connection(pragmas, head.schema_lsn)?);
+        }
         // The cache would keep the replaced pages for the transaction's own snapshot.
         if scope.transaction.is_serializable() || scope.transaction.has_statement_snapshots() {
             scope.transaction.snapshot = None;
