@@ -87,7 +87,7 @@ impl Frame<'_> {
         if self.resources.usage.has_large_value()
             && let Some(stall) = self.stall_meter.measure_stall(now, duration)
         {
-            (self.resources.stall_budget).charge_stall(stall, now, cpu_share.get_others_time());
+            (self.resources.stall_budget).charge_stall(stall, now, cpu_share.count_other_requests());
         }
     }
 

@@ -44,6 +44,8 @@ const MAX_PAUSE: Duration = Duration::from_secs(1);
 thread_local! {
     /// The CPU time of all databases.
     static THREAD_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The requests of all databases that have used any.
+    static THREAD_REQUEST_COUNT: Cell<u64> = const { Cell::new(0) };
     static THREAD_QUEUE: Rc<Semaphore> = Rc::new(Semaphore::new(1));
 }
 
@@ -60,6 +62,7 @@ pub struct CpuShare {
     /// The CPU time used since `slice_start`.
     slice_time: Cell<Duration>,
     total_time: Cell<Duration>,
+    request_count: Cell<u64>,
     /// The CPU time of the thread's other databases, as of this one's last overrun.
     others_time: Cell<Duration>,
     has_large_value: Cell<bool>,
@@ -80,6 +83,7 @@ impl CpuShare {
             slice_start: Cell::new(Instant::now()),
             slice_time: Cell::default(),
             total_time: Cell::default(),
+            request_count: Cell::new(0),
             others_time: Cell::new(THREAD_TIME.get()),
             has_large_value: Cell::new(false),
             queue: Semaphore::new(1),
@@ -99,12 +103,21 @@ impl CpuShare {
         THREAD_TIME.get() - self.total_time.get()
     }
 
+    /// Returns how many requests of the thread's other databases have run.
+    pub fn count_other_requests(&self) -> u64 {
+        THREAD_REQUEST_COUNT.get() - self.request_count.get()
+    }
+
     /// `request_time` is all that the request has used, including `duration`.
     pub fn add_time(&self, duration: Duration, request_time: Duration) {
         let charged_time = duration.min(request_time.saturating_sub(EXEMPT_TIME));
         self.slice_time.update(|time| time + charged_time);
         self.total_time.update(|time| time + duration);
         THREAD_TIME.set(THREAD_TIME.get() + duration);
+        if request_time == duration {
+            self.request_count.update(|count| count + 1);
+            THREAD_REQUEST_COUNT.set(THREAD_REQUEST_COUNT.get() + 1);
+        }
     }
 
     /// Reports that the current slice works on a value of `size` bytes.

@@ -1,9 +1,9 @@
 //! Limits the share of time in which one database keeps its thread from the others.
 //!
 //! A *stall* is a stretch of work on a large value that could not yield for milliseconds. Every
-//! request of a neighbour that arrives during one is late, so a neighbour's p99 is unaffected only
-//! while stalls fill well under 1% of the time. Past that budget, the database's requests with large
-//! values pause. Its other requests continue, and a database without an active neighbour never pauses.
+//! request of a neighbour that arrives during one is late, so a stall costs as much as the requests that it
+//! delays. The budget allows five of those a second, or stalls that fill 0.5% of the time. Past it, the database's
+//! requests with large values pause. Its other requests continue.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -13,10 +13,12 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::cpu_share::CpuShare;
 
 const MIN_STALL: Duration = Duration::from_millis(2);
-/// A stall is repaid after this multiple of its length.
-const REPAYMENT_FACTOR: u32 = 200;
+/// A stall is repaid after this much for each request that it delays.
+const REPAYMENT_TIME_PER_REQUEST: Duration = Duration::from_millis(200);
+/// It is repaid after at most this multiple of its length.
+const MAX_REPAYMENT_FACTOR: u32 = 200;
 /// Allows 50 ms of stalls at once, so that an occasional large value costs no pause.
-const MAX_UNPAID_TIME: Duration = Duration::from_millis(50).saturating_mul(REPAYMENT_FACTOR);
+const MAX_UNPAID_TIME: Duration = Duration::from_millis(50).saturating_mul(MAX_REPAYMENT_FACTOR);
 const MAX_PAUSE: Duration = Duration::from_secs(5);
 /// A pause ends once no other database has run for this long.
 const NEIGHBOUR_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -51,19 +53,24 @@ impl StallMeter {
 #[derive(Default)]
 pub struct StallBudget {
     repaid_at: Cell<Option<Instant>>,
-    /// The CPU time of the thread's other databases, as of this one's last stall.
-    others_time: Cell<Option<Duration>>,
+    /// The end of the last stall, and how many requests of the thread's other databases had run by then.
+    last_stall: Cell<Option<(Instant, u64)>>,
 }
 
 impl StallBudget {
-    /// A stall is free if `others_time` has not grown since the previous one.
-    pub fn charge_stall(&self, stall: Duration, now: Instant, others_time: Duration) {
-        let previous_time = self.others_time.replace(Some(others_time));
-        if previous_time.is_some_and(|time| time < others_time) {
-            let start = self.repaid_at.get().map_or(now, |time| time.max(now));
-            let end = start + stall * REPAYMENT_FACTOR;
-            (self.repaid_at).set(Some(end.min(now + MAX_UNPAID_TIME + MAX_PAUSE)));
-        }
+    /// The growth of `other_request_count` since the previous stall gives the neighbours' rate.
+    pub fn charge_stall(&self, stall: Duration, now: Instant, other_request_count: u64) {
+        let Some((previous_time, previous_count)) =
+            self.last_stall.replace(Some((now, other_request_count)))
+        else {
+            return;
+        };
+        let stalled_fraction = stall.div_duration_f64(stall.max(now - previous_time));
+        let delayed_count = (other_request_count - previous_count) as f64 * stalled_fraction;
+        let cost = REPAYMENT_TIME_PER_REQUEST.mul_f64(delayed_count);
+        let start = self.repaid_at.get().map_or(now, |time| time.max(now));
+        let end = start + cost.min(stall * MAX_REPAYMENT_FACTOR);
+        (self.repaid_at).set(Some(end.min(now + MAX_UNPAID_TIME + MAX_PAUSE)));
     }
 
     fn get_pause(&self, now: Instant) -> Option<Duration> {
@@ -92,9 +99,8 @@ mod tests {
     #[test]
     fn pause_needs_a_neighbour_and_a_spent_burst() {
         let (budget, now) = (StallBudget::default(), Instant::now());
-        let charge_stall = |stall_ms, others_time_ms| {
-            let [stall, others_time] = [stall_ms, others_time_ms].map(Duration::from_millis);
-            budget.charge_stall(stall, now, others_time);
+        let charge_stall = |stall_ms, thousands_of_requests: u64| {
+            budget.charge_stall(Duration::from_millis(stall_ms), now, 1000 * thousands_of_requests);
             budget.get_pause(now)
         };
         assert_eq!(charge_stall(900, 1), None);
@@ -105,13 +111,27 @@ mod tests {
         assert_eq!(budget.get_pause(now + 2 * MAX_PAUSE), None);
     }
 
+    #[test]
+    fn cost_of_a_stall_follows_the_rate_of_the_neighbours() {
+        const INTERVAL: Duration = Duration::from_millis(200);
+        for (requests_per_interval, expected) in [(2, false), (7, false), (20, true)] {
+            let (budget, start) = (StallBudget::default(), Instant::now());
+            let has_paused = (0..1000).any(|index| {
+                let now = start + index * INTERVAL;
+                budget.charge_stall(INTERVAL / 8, now, u64::from(index) * requests_per_interval);
+                budget.get_pause(now).is_some()
+            });
+            assert_eq!(has_paused, expected, "{requests_per_interval}");
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn pause_ends_when_the_neighbours_are_idle() {
         let budget = StallBudget::default();
-        for others_time in [Duration::ZERO, MIN_STALL] {
-            budget.charge_stall(Duration::from_secs(1), Instant::now(), others_time);
+        for request_count in [0, 1000] {
+            budget.charge_stall(Duration::from_secs(1), Instant::now(), request_count);
         }
-        assert!(budget.repaid_at.get().is_some());
+        assert!(budget.is_exceeded());
         budget.wait_for_credit(&CpuShare::new(MIN_STALL)).await;
         assert!(!budget.is_exceeded());
     }
