@@ -87,7 +87,11 @@ impl Frame<'_> {
         if self.resources.usage.has_large_value()
             && let Some(stall) = self.stall_meter.measure_stall(now, duration)
         {
-            (self.resources.stall_budget).charge_stall(stall, now, cpu_share.count_other_requests());
+            (self.resources.stall_budget).charge_stall(
+                stall,
+                now,
+                cpu_share.count_other_requests(),
+            );
         }
     }
 

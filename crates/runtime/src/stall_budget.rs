@@ -100,7 +100,11 @@ mod tests {
     fn pause_needs_a_neighbour_and_a_spent_burst() {
         let (budget, now) = (StallBudget::default(), Instant::now());
         let charge_stall = |stall_ms, thousands_of_requests: u64| {
-            budget.charge_stall(Duration::from_millis(stall_ms), now, 1000 * thousands_of_requests);
+            budget.charge_stall(
+                Duration::from_millis(stall_ms),
+                now,
+                1000 * thousands_of_requests,
+            );
             budget.get_pause(now)
         };
         assert_eq!(charge_stall(900, 1), None);

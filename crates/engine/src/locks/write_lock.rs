@@ -41,7 +41,8 @@ impl WriteLock {
 
     /// Returns the session of a running commit that may affect `reads`.
     pub(super) fn find_running_commit(&self, reads: &ReadSet) -> Option<SessionId> {
-        let affects_reads = |changes: &[RowWrite]| match changes.len() <= MAX_COMPARED_CHANGE_COUNT {
+        let affects_reads = |changes: &[RowWrite]| match changes.len() <= MAX_COMPARED_CHANGE_COUNT
+        {
             true => changes.iter().any(|change| reads.is_affected_by(change)),
             false => (reads.iter())
                 .any(|read| (changes.binary_search_by_key(&read.tree, |it| it.tree)).is_ok()),

@@ -4,7 +4,8 @@
 //! `SERIALIZABLE` moves to the head while nothing that it has read has changed, which no client can tell
 //! from having started there. A transaction with reads always has a snapshot, from which they are validated.
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_transaction::{Read, ReadSet};
 
 use super::scope::TransactionScope;
 use crate::transaction::{create_conflict_error, create_update_conflict_error};
@@ -15,8 +16,44 @@ pub fn are_reads_current(scope: &TransactionScope<'_>) -> bool {
     let Some(lsn) = transaction.snapshot.as_ref().map(|it| it.get_version().lsn) else {
         return transaction.has_snapshot_for_reads();
     };
+    let commits = scope.context.get_locks().commits.borrow();
     head.content_lsn <= lsn
-        || !(scope.context.get_locks().commits.borrow()).has_changed(&transaction.read_set, lsn)
+        || !commits.has_changed(&transaction.read_set, lsn)
+        || list_unprotected_reads(scope, lsn).is_some_and(|it| !commits.has_changed(&it, lsn))
+}
+
+/// Omits the reads of the keys that the transaction has written. Their locks have kept those unchanged since its
+/// snapshot at `lsn`, although the commit index may have forgotten that. Returns `None` if that would not help.
+#[cold]
+fn list_unprotected_reads(scope: &TransactionScope<'_>, lsn: Lsn) -> Option<ReadSet> {
+    let (context, transaction) = (scope.context, &*scope.transaction);
+    let (commits, table) = (
+        context.get_locks().commits.borrow(),
+        context.get_locks().get_table(),
+    );
+    // Otherwise a write may have followed a newer snapshot.
+    let has_one_snapshot = transaction.is_serializable()
+        && transaction.original_snapshot.is_none()
+        && transaction.key_reuse_index.is_none()
+        && transaction.skipping_scans.is_none();
+    if !has_one_snapshot
+        || context.shared.store.get_head().schema_lsn > lsn
+        || !(transaction.read_set.iter()).any(|read| commits.has_tree_changed(read.tree, lsn))
+    {
+        return None;
+    }
+    let is_protected = |read: &Read| {
+        let writes = transaction.buffer.view_tree(read.tree, usize::MAX);
+        (read.range.get_prefix()).is_some_and(|key| writes.has_prefix(key))
+            && table.has_locked_key(context.session, read)
+    };
+    let mut reads = ReadSet::default();
+    (transaction
+        .read_set
+        .iter()
+        .filter(|read| !is_protected(read)))
+    .for_each(|read| reads.add_read(read.clone()));
+    Some(reads)
 }
 
 /// Moves the transaction to the head, unless that would change the result of an earlier statement.

@@ -69,6 +69,7 @@ mod oids;
 mod optimistic;
 mod outdated_definitions;
 mod output_gate;
+mod overload;
 mod page_snapshots;
 mod page_writes;
 mod predictions;
