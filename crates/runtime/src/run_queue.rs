@@ -12,46 +12,28 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{Instant, sleep};
 
 /// A shorter statement is seldom preempted.
-pub const MIN_QUEUED_RUN_TIME: Duration = Duration::from_micros(250);
+const MIN_QUEUED_RUN_TIME: Duration = Duration::from_micros(250);
 /// A longer statement would keep the others from starting for too long.
 const MAX_QUEUED_RUN_TIME: Duration = Duration::from_secs(1);
 /// The run times of one queue differ by at most this factor.
 const RUN_TIME_RATIO: u32 = 4;
 /// A statement stops counting after this multiple of the longest run time of its queue.
 const EXPIRY_FACTOR: u32 = 8;
+/// Bounds the memory of a database whose statements all differ.
+const MAX_ESTIMATE_COUNT: usize = 4096;
 
-/// Predicts the run time of a statement from its earlier executions.
 #[derive(Default)]
-pub struct RunTimeEstimate(Cell<Option<Duration>>);
-
-impl RunTimeEstimate {
-    /// Returns `None` unless the statement should join a queue.
-    #[inline]
-    pub fn find_queued_run_time(&self) -> Option<Duration> {
-        (self.0.get()).filter(|time| (MIN_QUEUED_RUN_TIME..MAX_QUEUED_RUN_TIME).contains(time))
-    }
-
-    /// The estimate falls at once and rises by half, so a statement that is often short waits for no long one.
-    /// Without `is_complete`, `run_time` is only a lower bound.
-    #[inline]
-    pub fn record_execution(&self, run_time: Duration, is_complete: bool) {
-        self.0.update(|estimate| match estimate {
-            Some(estimate) if run_time > estimate => {
-                Some(run_time.min(estimate + estimate / 2 + MIN_QUEUED_RUN_TIME / 2))
-            }
-            Some(estimate) if !is_complete => Some(estimate),
-            _ => Some(run_time),
-        });
-    }
+pub struct RunQueues {
+    /// The expected run time of each statement that has ever been long, by a hash of its text.
+    estimates: RefCell<FxHashMap<u64, Duration>>,
+    /// By the class of their run times and by their limit.
+    queues: RefCell<BTreeMap<(u32, usize), Rc<RunQueue>>>,
 }
-
-/// The queues of one database, by the class of their run times and by their limit.
-#[derive(Default)]
-pub struct RunQueues(RefCell<BTreeMap<(u32, usize), Rc<RunQueue>>>);
 
 struct RunQueue {
     max_running_count: usize,
@@ -82,7 +64,31 @@ pub struct RunTicket {
 }
 
 impl RunQueues {
-    /// `run_time` is from [`RunTimeEstimate::find_queued_run_time`].
+    /// Returns the expected run time of a statement, if it should join a queue.
+    #[inline]
+    pub fn find_queued_run_time(&self, statement_hash: u64) -> Option<Duration> {
+        (self.estimates.borrow().get(&statement_hash).copied())
+            .filter(|time| (MIN_QUEUED_RUN_TIME..MAX_QUEUED_RUN_TIME).contains(time))
+    }
+
+    /// An estimate falls at once and rises by half, so a statement that is often short waits for no long one.
+    /// Without `is_complete`, `run_time` is only a lower bound.
+    #[inline]
+    pub fn record_execution(&self, statement_hash: u64, run_time: Duration, is_complete: bool) {
+        let mut estimates = self.estimates.borrow_mut();
+        if let Some(estimate) = estimates.get_mut(&statement_hash) {
+            if is_complete || run_time > *estimate {
+                *estimate = run_time.min(*estimate + *estimate / 2 + MIN_QUEUED_RUN_TIME / 2);
+            }
+        } else if run_time >= MIN_QUEUED_RUN_TIME {
+            if estimates.len() == MAX_ESTIMATE_COUNT {
+                estimates.clear();
+            }
+            estimates.insert(statement_hash, run_time);
+        }
+    }
+
+    /// `run_time` is from [`Self::find_queued_run_time`].
     pub fn join_queue(&self, run_time: Duration, max_running_count: usize) -> RunTicket {
         let multiple = (run_time.as_micros() / MIN_QUEUED_RUN_TIME.as_micros()) as u32;
         let class = multiple.max(1).ilog(RUN_TIME_RATIO);
@@ -97,7 +103,7 @@ impl RunQueues {
                 timer_lock: Mutex::new(()),
             })
         };
-        let mut queues = self.0.borrow_mut();
+        let mut queues = self.queues.borrow_mut();
         let queue = (queues.entry((class, max_running_count))).or_insert_with(create_queue);
         queue.clone().create_ticket()
     }
@@ -243,10 +249,10 @@ mod tests {
 
     #[test]
     fn estimate_falls_at_once_and_rises_gradually() {
-        let estimate = RunTimeEstimate::default();
+        let queues = RunQueues::default();
         let record_execution = |run_time, is_complete| {
-            estimate.record_execution(run_time, is_complete);
-            estimate.find_queued_run_time()
+            queues.record_execution(7, run_time, is_complete);
+            queues.find_queued_run_time(7)
         };
         assert_eq!(record_execution(RUN_TIME, false), Some(RUN_TIME));
         assert_eq!(record_execution(Duration::ZERO, false), Some(RUN_TIME));

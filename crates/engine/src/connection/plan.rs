@@ -8,11 +8,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hashlink::LinkedHashMap;
 use hashlink::linked_hash_map::RawEntryMut;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::memory::ProgramCharge;
-use tenure_runtime::run_queue::RunTimeEstimate;
 use tenure_sql::routines::RowSet;
 use tenure_sql::routines::Step;
 use tenure_sql::schema::{Namespace, Schema};
@@ -68,7 +68,8 @@ pub struct Plan {
     pub batch_exclusion_count: Cell<u8>,
     /// Where its last execution should have run.
     pub placement: Cell<Placement>,
-    pub run_time: RunTimeEstimate,
+    /// Equal for the plans of one statement on all connections.
+    pub statement_hash: u64,
     shared_translation: OnceCell<Arc<Translation>>,
     pub(super) is_running: Cell<bool>,
     pub(super) rows_before_error: Cell<RowSet>,
@@ -182,7 +183,7 @@ impl Plan {
             is_read_only,
             batch_exclusion_count: Cell::new(0),
             placement: Cell::default(),
-            run_time: RunTimeEstimate::default(),
+            statement_hash: FxBuildHasher.hash_one(sql),
             shared_translation: OnceCell::new(),
             is_running: Cell::new(false),
             rows_before_error: Cell::default(),

@@ -41,8 +41,9 @@ pub async fn prepare_in_turn(
 
 /// Returns `None` if the statement is short, or if its wait would delay other sessions.
 fn join_queue(scope: &mut TransactionScope<'_>, plan: &Plan) -> Option<RunTicket> {
-    let run_time = plan.run_time.find_queued_run_time()?;
     let (context, locks) = (scope.context, scope.context.get_locks());
+    let queues = &context.task.context.run_queues;
+    let run_time = queues.find_queued_run_time(plan.statement_hash)?;
     let is_restart = context.task.progress.access_count.get() > 0;
     if is_restart
         || locks.is_awaited(context.session)
@@ -54,29 +55,29 @@ fn join_queue(scope: &mut TransactionScope<'_>, plan: &Plan) -> Option<RunTicket
         (QueryThread::Worker, Some(workers)) => QUERIES_PER_WORKER * workers.max_worker_count,
         _ => 1,
     };
-    Some((context.task.context.run_queues).join_queue(run_time, max_running_count))
+    Some(queues.join_queue(run_time, max_running_count))
 }
 
 /// Times one attempt of a statement.
 pub struct RunMeasurement<'a> {
     task: &'a Task,
-    plan: Rc<Plan>,
+    statement_hash: u64,
     initial_work_time: Duration,
 }
 
 impl<'a> RunMeasurement<'a> {
-    pub fn start(task: &'a Task, plan: &Rc<Plan>) -> Self {
+    pub fn start(task: &'a Task, plan: &Plan) -> Self {
         Self {
             task,
-            plan: plan.clone(),
+            statement_hash: plan.statement_hash,
             initial_work_time: task.progress.work_time.get(),
         }
     }
 
-    /// Updates the plan's estimate, and admits the next statement.
+    /// Updates the statement's estimate, and admits the next statement.
     pub fn finish(self, is_complete: bool) {
         let run_time = (self.task.progress.work_time.get()).saturating_sub(self.initial_work_time);
-        self.plan.run_time.record_execution(run_time, is_complete);
+        (self.task.context.run_queues).record_execution(self.statement_hash, run_time, is_complete);
         self.task.usage.run_ticket.take();
     }
 }
