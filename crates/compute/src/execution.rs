@@ -118,12 +118,16 @@ pub fn start_executions(
     let (writer, credits, engine) = (Rc::clone(writer), Rc::clone(credits), engine.clone());
     tokio::task::spawn_local(async move {
         let (completions, other_requests) = batch.wait_for_completions().await;
-        writer.update(|machine, now| {
-            for (session, completion) in completions {
-                report_batched_completion(machine, session, completion, now);
-            }
-        });
+        report_batched_completions(&writer, completions);
         start_batch(&writer, &credits, &engine, other_requests);
+    });
+}
+
+fn report_batched_completions(writer: &WriterHandle, completions: Vec<(SessionId, Completion)>) {
+    writer.update(|machine, now| {
+        for (session, completion) in completions {
+            report_batched_completion(machine, session, completion, now);
+        }
     });
 }
 
@@ -142,8 +146,29 @@ fn report_batched_completion(
     machine.handle_completion(execution, completion.reply, None, || None, now);
 }
 
-/// Runs `requests` in a batch on this thread, and starts those that it leaves.
+/// Runs `requests`, while an executor applies the commits among them if they are many.
 fn start_batch(
+    writer: &Rc<WriterHandle>,
+    credits: &Rc<Credits>,
+    engine: &Database,
+    mut requests: Vec<(SessionId, Request)>,
+) {
+    let queued_batch = engine.try_start_queued_batch(&mut requests);
+    start_local_batch(writer, credits, engine, requests);
+    let Some(queued_batch) = queued_batch else {
+        return;
+    };
+    let (writer, credits, engine) = (Rc::clone(writer), Rc::clone(credits), engine.clone());
+    // The executor has usually finished by now, so the commits still leave with this turn's append.
+    run_or_spawn(async move {
+        let outcome = queued_batch.await;
+        report_batched_completions(&writer, outcome.completions);
+        start_local_batch(&writer, &credits, &engine, outcome.other_requests);
+    });
+}
+
+/// Runs `requests` in a batch on this thread, and starts those that it leaves.
+fn start_local_batch(
     writer: &Rc<WriterHandle>,
     credits: &Rc<Credits>,
     engine: &Database,
@@ -183,7 +208,7 @@ fn start_execution(
         session,
         credit: None,
     };
-    let mut running = Box::pin(async move {
+    run_or_spawn(async move {
         let completion = if request.timeouts.statement_ms > 0 && request.state.transaction.is_some()
         {
             Box::pin(sink.execute_with_reopen_reports(request)).await
@@ -205,6 +230,12 @@ fn start_execution(
             machine.handle_completion(execution, reply, resume_step, export_transaction, now)
         });
     });
+}
+
+/// Runs `future` until it first waits, and only then gives it a task.
+#[inline]
+fn run_or_spawn(future: impl Future<Output = ()> + 'static) {
+    let mut running = Box::pin(future);
     if running
         .as_mut()
         .poll(&mut Context::from_waker(Waker::noop()))

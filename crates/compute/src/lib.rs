@@ -49,7 +49,7 @@ mod writer_handle;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Duration;
 
-use tenure_engine::{DatabaseConfig, NodeMemory, WorkerConfig, WorkerPool};
+use tenure_engine::{DatabaseConfig, ExecutorConfig, NodeMemory, WorkerConfig, WorkerPool};
 use tenure_node::{MemoryOptions, Node, NodeOptions, build_runtime, spawn_shard};
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::{Role, Size};
@@ -67,6 +67,12 @@ const MAX_QUEUED_CONNECTIONS: usize = 1024;
 const MIN_WORKER_QUERY_TIME: Duration = Duration::from_millis(1);
 /// A read takes half as much CPU again on a worker, which raises the rate only behind a long queue.
 const MIN_WORKER_BATCH_LENGTH: usize = 64;
+/// This many commits arrive together only while their writer's thread is saturated.
+const MIN_EXECUTOR_COMMIT_COUNT: usize = 8;
+/// Several times the apply of the largest batch.
+const EXECUTOR_REPLY_TIMEOUT: Duration = Duration::from_millis(10);
+/// Keeps timeouts under a tenth of the time.
+const EXECUTOR_BACKOFF_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -81,6 +87,12 @@ pub struct Options {
     /// The number of threads that run long queries. With 0, those run on the writers' threads [default: 2, 4 or 8, by size, and at least twice --threads]
     #[arg(long, env = "TENURE_WORKERS", value_name = "N")]
     pub workers: Option<u16>,
+    /// The number of threads that apply the commits of writers with a backlog [default: 0]
+    #[arg(long, env = "TENURE_EXECUTORS", value_name = "N")]
+    pub executors: Option<u16>,
+    /// A batch of fewer commits is applied on its writer's thread. Tests set 1, which costs CPU and latency
+    #[arg(long, env = "TENURE_MIN_EXECUTOR_COMMITS", value_name = "N", default_value_t = MIN_EXECUTOR_COMMIT_COUNT, hide = true)]
+    pub min_executor_commits: usize,
     /// Prefer other nodes beyond this many awake databases [default: 8192, 2048 or 512 for each thread, by size]
     #[arg(long, value_name = "N")]
     pub max_writers: Option<NonZeroU32>,
@@ -127,6 +139,14 @@ pub fn run(options: Options) -> Result<(), Error> {
         min_query_time: MIN_WORKER_QUERY_TIME,
         min_batch_length: MIN_WORKER_BATCH_LENGTH,
     });
+    let executor_count = options.executors.unwrap_or(0);
+    let (pool, executors) = WorkerPool::new(executor_count.into());
+    engine_config.executors = (executor_count > 0).then(|| ExecutorConfig {
+        pool: Box::leak(Box::new(pool)),
+        min_commit_count: options.min_executor_commits,
+        reply_timeout: EXECUTOR_REPLY_TIMEOUT,
+        backoff_time: EXECUTOR_BACKOFF_TIME,
+    });
     let feed_runtime = (tokio::runtime::Builder::new_multi_thread())
         .worker_threads(shard_count.into())
         .thread_name("feeds")
@@ -135,25 +155,32 @@ pub fn run(options: Options) -> Result<(), Error> {
         .map_err(Error::Runtime)?;
     build_runtime()?.block_on(async {
         let (node, mut listener) = Node::bind(&options.node, Role::Compute).await?;
-        let (mut shards, mut heartbeats) = (Vec::new(), Vec::new());
+        let (mut shards, mut heartbeats, mut thread_names) = (Vec::new(), Vec::new(), Vec::new());
         for index in 0..shard_count {
             let (sender, connections) = mpsc::channel(MAX_QUEUED_CONNECTIONS);
             let (node, heartbeat) = (node.clone(), Heartbeat::default());
             let feed_runtime = feed_runtime.handle().clone();
             heartbeats.push(heartbeat.clone());
+            thread_names.push(format!("shard-{index}"));
             spawn_shard(format!("shard-{index}"), move || {
                 tokio::task::spawn_local(heartbeat.run(CHECK_INTERVAL));
                 server::run_shard(node, resources, engine_config, feed_runtime, wakeup_interval, connections)
             })?;
             shards.push(sender);
         }
-        for (index, worker) in workers.into_iter().enumerate() {
-            let heartbeat = Heartbeat::default();
-            heartbeats.push(heartbeat.clone());
-            spawn_shard(format!("worker-{index}"), move || {
-                tokio::task::spawn_local(heartbeat.run(CHECK_INTERVAL));
-                worker.run_queries()
-            })?;
+        for (kind, threads, has_low_priority) in [("worker", workers, true), ("executor", executors, false)] {
+            for (index, worker) in threads.into_iter().enumerate() {
+                let heartbeat = Heartbeat::default();
+                heartbeats.push(heartbeat.clone());
+                thread_names.push(format!("{kind}-{index}"));
+                spawn_shard(format!("{kind}-{index}"), move || async move {
+                    tokio::task::spawn_local(heartbeat.run(CHECK_INTERVAL));
+                    match has_low_priority {
+                        true => worker.run_queries().await,
+                        false => worker.run_jobs().await,
+                    }
+                })?;
+            }
         }
         // This thread only accepts connections and answers probes, so load cannot delay those.
         let accept_connections = async {
@@ -174,10 +201,7 @@ pub fn run(options: Options) -> Result<(), Error> {
         tokio::select! {
             Err(error) = node.maintain_registration(create_registration) => Err(error),
             () = accept_connections => Ok(()),
-            index = watchdog::wait_for_stall(&heartbeats, CHECK_INTERVAL) => Err(Error::StalledThread(match index.checked_sub(shards.len()) {
-                Some(index) => format!("worker-{index}"),
-                None => format!("shard-{index}"),
-            })),
+            index = watchdog::wait_for_stall(&heartbeats, CHECK_INTERVAL) => Err(Error::StalledThread(thread_names[index].clone())),
         }
     })
 }

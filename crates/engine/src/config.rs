@@ -7,7 +7,7 @@ use tenure_protocol::{ConcurrencyControl, WriterId};
 use tenure_runtime::limits::Limits;
 use tenure_runtime::memory::NodeMemory;
 
-use crate::WorkerConfig;
+use crate::{ExecutorConfig, WorkerConfig};
 
 static UNLIMITED_MEMORY: NodeMemory = NodeMemory::new(usize::MAX, usize::MAX);
 
@@ -29,6 +29,8 @@ pub struct DatabaseConfig {
     pub limits: Limits,
     /// Without it, every statement runs on the thread of the database.
     pub workers: Option<WorkerConfig>,
+    /// Without it, every commit is applied on the thread of the database.
+    pub executors: Option<ExecutorConfig>,
 }
 
 impl Default for DatabaseConfig {
@@ -43,6 +45,7 @@ impl Default for DatabaseConfig {
             concurrency_control: ConcurrencyControl::default(),
             limits: Limits::default(),
             workers: None,
+            executors: None,
         }
     }
 }

@@ -15,7 +15,7 @@
 //! - `cursor` returns the rows of a query.
 //! - `statement` runs one statement, and the statements inside it.
 //! - `state` is what a database and its sessions keep between requests.
-//! - `workers` runs long queries on other threads.
+//! - `workers` runs long queries and applies commits on other threads.
 //! - `transaction` is an open transaction, and the access of its statements to rows.
 //! - `sequences` generates ids, and `locks` makes transactions wait for each other.
 //! - `connection` is a pooled SQLite connection with its statement cache.
@@ -52,7 +52,7 @@ pub use handoff::transfer::{
     TempExporter, TempImporter, TempPart, TransactionExporter, TransferFormat,
 };
 pub use interface::{Completion, EngineError, OutputSink};
-pub use request::WorkerBatch;
+pub use request::{BatchOutcome, QueuedBatch, WorkerBatch};
 pub use sqlite::{
     StaticEnvironment, confine_definition, convert_result, convert_value, enable_key_queue,
     initialize_sqlite, keeps_stored_forms, load_file_types, load_schema_with_limits,
@@ -68,4 +68,4 @@ pub use tenure_runtime::memory::NodeMemory;
 pub use tenure_sql::SessionSignal;
 pub use tenure_sql::extract_settings;
 pub use tenure_sql::schema::Migration;
-pub use workers::{Worker, WorkerConfig, WorkerPool};
+pub use workers::{ExecutorConfig, Worker, WorkerConfig, WorkerPool};

@@ -34,6 +34,8 @@ const MAX_REHASHED_PAGE_COUNT: usize = 10_000;
 const MAX_SPARED_PAGE_COUNT: usize = 64;
 /// The history keeps the further pages of a commit whole, since comparing them cannot yield.
 const MAX_COMPARED_PAGE_COUNT: usize = 512;
+/// Publishing this many takes about 200 µs.
+const MAX_PUBLISHED_PAGE_COUNT: u32 = 4096;
 
 /// The state of the database after one record.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -178,9 +180,34 @@ impl PageCache {
         &mut self,
         lsn: Lsn,
     ) -> (Arc<PageDirectory>, UnboundedReceiver<SupersededPage>) {
-        let publisher =
-            (self.publisher).get_or_insert_with(|| Box::new(PagePublisher::new(self.capacity)));
+        let publisher = self.get_publisher();
         (publisher.directory.clone(), publisher.add_reader(lsn))
+    }
+
+    fn get_publisher(&mut self) -> &mut PagePublisher {
+        (self.publisher).get_or_insert_with(|| Box::new(PagePublisher::new(self.capacity)))
+    }
+
+    /// Publishes a bounded number of further pages, and returns whether all are published. From then on, so is
+    /// each page that joins the cache, and another thread seldom has to ask for one.
+    pub fn publish_next_pages(&mut self) -> bool {
+        let (head, publisher) = (self.head, self.get_publisher());
+        let first_number = publisher.first_unpublished_page;
+        let end = first_number.saturating_add(MAX_PUBLISHED_PAGE_COUNT);
+        let is_complete = end > head.page_count;
+        publisher.first_unpublished_page = if is_complete { PageNumber::MAX } else { end };
+        self.publish_pages(first_number..=head.page_count.min(end - 1), head.lsn);
+        is_complete
+    }
+
+    /// Follows the insertion of a head page that replaces no published one.
+    fn publish_new_page(&self, number: PageNumber) {
+        if let Some(publisher) = &self.publisher
+            && number < publisher.first_unpublished_page
+            && let Some(page) = self.pages.get(&number)
+        {
+            (publisher.directory).insert_page(number, page.first_lsn, &page.data);
+        }
     }
 
     /// Gives the remote readers at `lsn` those of `numbers` that are cached.
@@ -323,6 +350,7 @@ impl PageCache {
         );
         if first_lsn <= lsn {
             self.pages.insert(number, CachedPage { first_lsn, data });
+            self.publish_new_page(number);
         } else {
             let head = self.pages.get(&number).map(|page| &page.data);
             self.history.insert(number, lsn..=lsn, data, head);
@@ -347,6 +375,7 @@ impl PageCache {
             let data = StampedPage::new(data);
             self.pages.insert(number, CachedPage { first_lsn, data });
             self.pages.to_front(&number);
+            self.publish_new_page(number);
             self.evict_excess_pages();
         }
     }
@@ -381,9 +410,10 @@ impl PageCache {
                     self.pages.remove(&number)
                 }
             };
-            previous
-                .iter()
-                .for_each(|page| self.republish_page(number, page));
+            match &previous {
+                Some(page) => self.republish_page(number, page),
+                None => self.publish_new_page(number),
+            }
             if let Some(CachedPage { first_lsn, data }) = previous {
                 let lsns = first_lsn.min(self.recent_writes.get(number))..=self.head.lsn;
                 let head = self

@@ -24,6 +24,10 @@ impl IndexPages {
         (trunks.iter().filter_map(Weak::upgrade)).any(|trunk| *trunk == number)
     }
 
+    pub fn has_reserved_trunk(&self) -> bool {
+        (self.reserved_trunks.borrow().iter()).any(|trunk| trunk.strong_count() > 0)
+    }
+
     /// Returns a set to which each later commit adds the pages that it changes.
     pub fn track_writes(&self) -> Rc<RefCell<PageBitmap>> {
         register_value(&self.written_page_sets, RefCell::default())

@@ -92,6 +92,8 @@ pub struct SupersededPage {
 /// The writer's side of a [`PageDirectory`].
 pub(crate) struct PagePublisher {
     pub directory: Arc<PageDirectory>,
+    /// Every cached page below this number has been inserted into the directory.
+    pub first_unpublished_page: PageNumber,
     /// Each with the LSN of its snapshot.
     readers: Vec<(Lsn, mpsc::UnboundedSender<SupersededPage>)>,
     /// Bounds the superseded pages that all readers hold. They ask the writer's thread for any others.
@@ -106,6 +108,7 @@ impl PagePublisher {
         let chunks = (0..chunk_count).map(|_| OnceLock::new()).collect();
         Self {
             directory: Arc::new(PageDirectory { chunks }),
+            first_unpublished_page: 0,
             readers: Vec::new(),
             superseded_budget: Arc::new(Semaphore::new(slot_count / 8)),
         }

@@ -102,6 +102,14 @@ impl Snapshot {
             .publish_commit(commit, self.private_pages.take().into_pages())
     }
 
+    pub(crate) fn get_store(&self) -> &PageStore {
+        &self.store
+    }
+
+    pub(crate) fn take_private_pages(&self) -> PrivatePages {
+        self.private_pages.take()
+    }
+
     pub(crate) fn get_page_count(&self) -> u32 {
         let private_count = self.private_pages.borrow().get_page_count();
         private_count.unwrap_or(self.version.page_count)

@@ -4,12 +4,14 @@
 //! The temp database has neither, so after a write there it stays open until the client's transaction ends.
 //! Rollbacks and savepoints read only memory, and need no coroutine.
 
+use std::sync::Arc;
+
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::Namespace;
 use tenure_transaction::RowWrite;
 
 use super::Connection;
-use crate::sequences::SequenceHighWaterMarks;
+use crate::sequences::Values;
 
 /// What the running statement has opened, and its failure therefore rolls back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -162,21 +164,21 @@ impl Connection {
         }
     }
 
-    /// Writes `changes` and `marks` to the head, which the view must have open for writes, and commits them together
+    /// Writes `changes` and `sequence_values` to the head, which the view must have open for writes, and commits them together
     /// with any writes to temp objects. Runs on a coroutine.
     pub fn commit_changes(
         &mut self,
-        changes: &[RowWrite],
-        marks: &SequenceHighWaterMarks,
+        changes: &[Arc<Vec<RowWrite>>],
+        sequence_values: &Values,
     ) -> Result<(), SqlError> {
         self.synchronize_schema()?;
         self.check_kept_writes()?;
         if self.handle.is_autocommit() {
             self.handle.execute_cached("BEGIN")?;
         }
-        self.handle.apply_changes(changes)?;
+        (changes.iter()).try_for_each(|changes| self.handle.apply_changes(changes))?;
         self.handle
-            .write_sequence_values(Namespace::Main, &marks.values)?;
+            .write_sequence_values(Namespace::Main, sequence_values)?;
         self.commit_sqlite_transaction()?;
         self.finish_commit();
         Ok(())

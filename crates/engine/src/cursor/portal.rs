@@ -486,10 +486,7 @@ async fn advance_worker_stream(
     task.progress.count_access();
     let inputs = &task.environment.inputs;
     std::mem::swap(&mut query.definition.inputs, &mut inputs.borrow_mut());
-    let part = shared
-        .workers
-        .produce_part(&shared.config, task, &stream, options)
-        .await;
+    let part = shared.workers.produce_part(task, &stream, options).await;
     std::mem::swap(&mut query.definition.inputs, &mut inputs.borrow_mut());
     let Some(part) = part? else {
         return Ok(None);

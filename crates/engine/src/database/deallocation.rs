@@ -42,9 +42,11 @@ impl Database {
     /// Closes every session. No request commits afterwards, and new ones are refused with `57P03`.
     pub fn close(&self) -> ReleasedMemory {
         self.shared.is_closed.set(true);
+        self.shared.commit_queue.refuse_all();
         self.shared.store.is_staging.set(false);
         self.shared.store.cache.borrow_mut().discard_history();
         self.shared.workers.release_worker_databases();
+        self.shared.executors.release_worker_databases();
         let mut sessions = Vec::new();
         (self.shared.sessions.borrow_mut()).retain(|_, slot| {
             match slot {
@@ -64,6 +66,7 @@ impl Database {
         let mut sessions = self.shared.sessions.borrow_mut();
         sessions.shrink_to_fit();
         self.shared.workers.release_worker_databases();
+        self.shared.executors.release_worker_databases();
         self.shared.store.cache.borrow_mut().stop_publishing();
         for slot in sessions.values_mut() {
             if let SessionSlot::Idle(session) = slot

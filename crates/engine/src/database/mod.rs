@@ -21,7 +21,7 @@ pub use self::prefetch::Prefetch;
 use crate::ddl::migration::Migrator;
 use crate::handoff::transfer::StagedTransactions;
 use crate::locks::Predictions;
-use crate::request::{WorkerBatch, execute_batch, execute_request};
+use crate::request::{QueuedBatch, WorkerBatch, execute_batch, execute_request};
 use crate::state::{DatabaseState, SessionSlot};
 use crate::statement::high_water_marks::log_exact_marks;
 use crate::task::with_page_task;
@@ -37,7 +37,7 @@ pub struct Database {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
-    /// The time that its thread and the workers have spent in SQLite for this database.
+    /// The time that its thread, the workers and the executors have spent in SQLite for this database.
     pub cpu_time: Duration,
     /// Page reads that missed SQLite's own small cache and were served from the shared one.
     pub hit_count: u64,
@@ -53,6 +53,8 @@ pub struct Statistics {
     pub restart_count: u64,
     /// How many queries and batches have started on worker threads.
     pub worker_query_count: u64,
+    /// How many batches of commits have been applied on executor threads.
+    pub executor_batch_count: u64,
 }
 
 impl Database {
@@ -119,6 +121,16 @@ impl Database {
     ) -> Option<WorkerBatch> {
         self.preempt_migration();
         WorkerBatch::try_start(&self.shared, requests)
+    }
+
+    /// Takes the lone commits and the short autocommit writes out of `requests`, if an executor can apply them while
+    /// the others run, or if they would wait for a batch that it is applying. Their sessions must differ.
+    pub fn try_start_queued_batch(
+        &self,
+        requests: &mut Vec<(SessionId, Request)>,
+    ) -> Option<QueuedBatch> {
+        self.preempt_migration();
+        QueuedBatch::try_start(&self.shared, requests)
     }
 
     /// Interrupts the session's running request, if any, with `57014`.
@@ -298,12 +310,16 @@ impl Database {
             task_context,
             pool,
             workers,
+            executors,
             ..
         } = &*self.shared;
         Statistics {
-            cpu_time: task_context.cpu_share.get_total_time() + workers.get_cpu_time(),
-            worker_query_count: workers.query_count.get(),
-            hit_count: store.hit_count.get() + workers.get_hit_count(),
+            cpu_time: task_context.cpu_share.get_total_time()
+                + workers.get_cpu_time()
+                + executors.get_cpu_time(),
+            worker_query_count: workers.job_count.get(),
+            executor_batch_count: self.shared.executor_batch_count.get(),
+            hit_count: store.hit_count.get() + workers.get_hit_count() + executors.get_hit_count(),
             miss_count: store.miss_count.get(),
             cached_page_count: store.cache.borrow().get_cached_page_count(),
             idle_connection_count: pool.get_idle_connection_count(),

@@ -156,6 +156,7 @@ impl Database {
             return Err(blockers);
         }
         self.shared.is_frozen.set(true);
+        self.shared.commit_queue.refuse_all();
         self.shared.get_locks().set_frozen(true);
         self.shared.frozen_head.set(self.shared.store.get_head());
         let mut late_readers = Vec::new();

@@ -244,6 +244,11 @@ impl Locks {
             .any(|it| it != session)
     }
 
+    /// Records that the results of `session` depend on all the locks that it has now.
+    pub fn finish_statement(&self, session: SessionId) {
+        self.state.borrow_mut().table.finish_statement(session);
+    }
+
     pub fn release_statement_locks(&self, session: SessionId) {
         self.update_state(|state| state.table.release_statement_locks(session));
     }

@@ -34,6 +34,10 @@ impl WriteLock {
         self.holder.get()
     }
 
+    pub fn has_waiters(&self) -> bool {
+        !self.waiters.borrow().is_empty()
+    }
+
     /// Returns whether the holder writes private pages, beside which the marks of sequences can be logged.
     pub fn can_be_bypassed(&self) -> bool {
         self.can_be_bypassed.get()
@@ -91,6 +95,10 @@ impl WriteGuard {
     /// for the locks of `session`.
     pub fn add_running_commit(&self, session: SessionId, changes: Arc<Vec<RowWrite>>) {
         (self.lock.running_commits.borrow_mut()).push((session, changes));
+    }
+
+    pub fn clear_running_commits(&self) {
+        self.lock.running_commits.borrow_mut().clear();
     }
 
     pub fn allow_bypass(&self) {

@@ -10,6 +10,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
@@ -21,13 +22,13 @@ use tenure_transaction::{
     TreeSchema, WriteBuffer,
 };
 
-use super::commit_batch::{MAX_BATCH_BUFFER_SIZE, is_commit, run_commits, try_commit_changes};
+use super::commit_batch::{CommitBatch, MAX_BATCH_BUFFER_SIZE, is_commit, run_commits};
 use crate::Completion;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::cursor::portal::INITIAL_ROWS_CAPACITY;
 use crate::sequences::{SequenceHighWaterMarks, StatementSequences};
 use crate::sqlite::{KeyLookup, TreeAccess};
-use crate::state::DatabaseState;
+use crate::state::{DatabaseState, PendingCommit};
 use crate::statement::output::describe_plan;
 use crate::statement::sequences::enable_sequences;
 use crate::statement::write::count_changes;
@@ -35,19 +36,99 @@ use crate::task::Task;
 use crate::transaction::get_write_mode;
 
 /// Bounds the work that one failure discards.
-const MAX_WRITES_PER_COMMIT: usize = 32;
+pub const MAX_WRITES_PER_COMMIT: usize = 32;
 /// Applies to a statement with its parameters, and to its rows.
 const MAX_DATA_SIZE: usize = 16 << 10;
 /// A plan that has failed in a batch stays out of them for this many executions.
 const EXCLUSION_COUNT: u8 = 64;
 
-struct BatchedStatement<'a> {
+pub struct BatchedStatement<'a> {
     /// The position among the caller's requests.
     index: usize,
     session: SessionId,
     state: &'a SessionState,
     execution: &'a Execution,
     plan: Rc<Plan>,
+}
+
+impl<'a> BatchedStatement<'a> {
+    /// [`find_execution`] must have accepted `request`.
+    pub fn new(index: usize, (session, request): &'a (SessionId, Request), plan: Rc<Plan>) -> Self {
+        let [Step::Execute(execution)] = &request.steps[..] else {
+            unreachable!("a batched request has one statement");
+        };
+        Self {
+            index,
+            session: *session,
+            state: &request.state,
+            execution,
+            plan,
+        }
+    }
+}
+
+/// Writes that have run, and are not committed yet. Each field has one element for each.
+pub struct ExecutedWrites {
+    sessions: Vec<SessionId>,
+    replies: Vec<Reply>,
+    sequence_uses: Vec<StatementSequences>,
+}
+
+impl ExecutedWrites {
+    pub fn roll_back(self, shared: &DatabaseState) {
+        let mut sequences = shared.get_sequences();
+        (self.sequence_uses.into_iter().rev()).for_each(|it| it.release_values(&mut sequences));
+        (self.sessions.into_iter()).for_each(|session| sequences.end_transaction(session));
+    }
+
+    /// Follows their commit.
+    pub fn into_completions(self, shared: &DatabaseState) -> impl Iterator<Item = Completion> {
+        (self.replies.into_iter().zip(self.sequence_uses)).map(|(mut reply, statement)| {
+            let use_count = &mut reply.state.sequence_use_count;
+            *use_count = statement.keep_current_values(&mut shared.get_sequences(), *use_count);
+            create_completion(shared, reply)
+        })
+    }
+}
+
+fn create_completion(shared: &DatabaseState, reply: Reply) -> Completion {
+    Completion {
+        reply,
+        gate_lsn: Some(shared.store.get_head().lsn),
+        snapshot: None,
+        resume_step: None,
+    }
+}
+
+/// Runs `writes` at the head, for a later commit. The first session gets all their locks, which the caller must release.
+/// The returned reads must be unchanged at that commit.
+pub fn execute_locked_writes(
+    shared: &DatabaseState,
+    connection: &mut Connection,
+    writes: &[BatchedStatement<'_>],
+) -> Option<(ExecutedWrites, PendingCommit, ReadSet)> {
+    let access = BatchAccess {
+        takes_locks: true,
+        reads: Some(RefCell::default()),
+        ..BatchAccess::new(shared, writes[0].session)
+    };
+    let mut batch = Batch {
+        shared,
+        connection,
+        completions: &mut [],
+        sequence_uses: Vec::new(),
+    };
+    let executed = batch.execute_writes(writes, &access);
+    // The connection's next use reports a failed rollback.
+    let _ = connection.release_snapshot();
+    shared.get_locks().finish_statement(access.session);
+    let executed = executed?;
+    let commit = access.create_commit(&executed);
+    Some((
+        executed,
+        commit,
+        access.reads.unwrap_or_default().into_inner(),
+    ))
 }
 
 pub fn execute_batch(
@@ -61,7 +142,7 @@ pub fn execute_batch(
     let Some(mut connection) = requests
         .iter()
         .find(is_candidate)
-        .and_then(|it| take_connection(shared, &it.1.state))
+        .and_then(|it| shared.take_idle_connection(it.1.state.pragmas))
     else {
         return completions;
     };
@@ -72,13 +153,7 @@ pub fn execute_batch(
         let (session, request) = &requests[index];
         let execution = find_execution(shared, *session, request)?;
         let plan = find_batchable_plan(&mut connection, &request.state, execution)?;
-        Some(BatchedStatement {
-            index,
-            session: *session,
-            state: &request.state,
-            execution,
-            plan,
-        })
+        Some(BatchedStatement::new(index, &requests[index], plan))
     };
     let (reads, writes): (Vec<_>, Vec<_>) =
         ((0..requests.len()).filter_map(find_statement)).partition(|it| it.plan.is_read_only);
@@ -115,24 +190,7 @@ pub fn find_execution<'a>(
     .then_some(execution)
 }
 
-/// Returns only a connection that has loaded the head's schema.
-pub fn take_connection(shared: &DatabaseState, state: &SessionState) -> Option<Box<Connection>> {
-    if shared.is_closed.get()
-        || shared.is_frozen.get()
-        || shared.pool.get_idle_connection_count() == 0
-    {
-        return None;
-    }
-    let schema_lsn = shared.store.get_head().schema_lsn;
-    let connection = (shared.pool.take_connection(state.pragmas, schema_lsn)).ok()?;
-    if connection.has_schema(schema_lsn) {
-        return Some(connection);
-    }
-    shared.return_connection(connection);
-    None
-}
-
-fn find_batchable_plan(
+pub fn find_batchable_plan(
     connection: &mut Connection,
     state: &SessionState,
     execution: &Execution,
@@ -169,7 +227,7 @@ impl Batch<'_> {
         }
         for read in reads {
             if let Some(reply) = self.run_read(read) {
-                self.complete_statement(read, reply);
+                self.completions[read.index] = Some(create_completion(self.shared, reply));
             }
         }
         self.connection.release_snapshot().ok()
@@ -191,85 +249,73 @@ impl Batch<'_> {
     }
 
     fn run_writes(&mut self, writes: &[BatchedStatement<'_>]) -> Option<()> {
-        let replies = self.try_commit_writes(writes);
-        let (statements, mut sequences) = (
-            std::mem::take(&mut self.sequence_uses),
-            self.shared.get_sequences(),
-        );
-        let Some(replies) = replies else {
-            statements
-                .into_iter()
-                .rev()
-                .for_each(|it| it.release_values(&mut sequences));
-            writes
-                .iter()
-                .for_each(|it| sequences.end_transaction(it.session));
+        let shared = self.shared;
+        if shared.get_locks().write_lock.get_holder().is_some() {
             return None;
-        };
-        for ((write, mut reply), statement) in writes.iter().zip(replies).zip(statements) {
-            let use_count = &mut reply.state.sequence_use_count;
-            *use_count = statement.keep_current_values(&mut sequences, *use_count);
-            self.complete_statement(write, reply);
+        }
+        let access = BatchAccess::new(shared, writes[0].session);
+        let executed = self.execute_writes(writes, &access)?;
+        if self.try_commit_writes(&executed, access).is_none() {
+            executed.roll_back(shared);
+            return None;
+        }
+        for (write, completion) in writes.iter().zip(executed.into_completions(shared)) {
+            self.completions[write.index] = Some(completion);
         }
         Some(())
     }
 
-    fn try_commit_writes(&mut self, writes: &[BatchedStatement<'_>]) -> Option<Vec<Reply>> {
-        let (shared, session) = (self.shared, writes[0].session);
-        if !(shared.get_locks()).is_available(session, &LockRequest::for_database(false))
-            || shared.get_locks().write_lock.get_holder().is_some()
-        {
-            return None;
-        }
-        let access = BatchAccess::new(shared, session);
+    fn execute_writes(
+        &mut self,
+        writes: &[BatchedStatement<'_>],
+        access: &BatchAccess<'_>,
+    ) -> Option<ExecutedWrites> {
+        access
+            .request_lock(&LockRequest::for_database(false))
+            .ok()?;
         self.connection.view.open_snapshot();
-        let replies = self
-            .connection
-            .handle
-            .clone()
-            .with_tree_access(&access, || {
-                self.connection.begin_statement().ok()?;
-                let replies: Vec<_> = writes
-                    .iter()
-                    .map(|write| self.run_statement(write))
-                    .collect::<Option<_>>()?;
-                let task = self.create_speculative_task(SessionState::default());
-                (self
-                    .connection
-                    .run(&task, |it| it.flush_statement())
-                    .now_or_never()?)
-                .ok()?;
-                Some(replies)
-            })?;
-        let (base, changes) = (
-            shared.store.get_head(),
-            Vec::from_iter(access.buffer.borrow().iter_changes()),
-        );
-        let sessions = Vec::from_iter(writes.iter().map(|it| it.session));
-        if (shared.get_locks().find_scan_lock(session, &changes)).is_some() {
+        let replies = self.connection.handle.clone().with_tree_access(access, || {
+            self.connection.begin_statement().ok()?;
+            let replies = writes.iter().map(|write| self.run_statement(write));
+            let replies: Vec<_> = replies.collect::<Option<_>>()?;
+            let task = self.create_speculative_task(SessionState::default());
+            let flush = self.connection.run(&task, |it| it.flush_statement());
+            flush.now_or_never()?.ok().map(|()| replies)
+        });
+        let mut executed = ExecutedWrites {
+            sessions: Vec::from_iter(writes.iter().map(|it| it.session)),
+            replies: Vec::new(),
+            sequence_uses: std::mem::take(&mut self.sequence_uses),
+        };
+        let Some(replies) = replies else {
+            executed.roll_back(self.shared);
             return None;
-        } else if changes.is_empty() && !self.sequence_uses.iter().any(|it| it.has_unlogged_value) {
-            shared.confirm_sequences(&sessions, SequenceHighWaterMarks::default());
-        } else if !try_commit_changes(shared, self.connection, &sessions, &changes) {
-            return None;
-        }
-        let removed_rows = access.buffer.borrow().iter_removed_rows().collect();
-        shared.record_unlocked_commit(
-            base,
-            (&changes, access.copy_reads()),
-            removed_rows,
-            access.key_locks.take(),
-        );
-        Some(replies)
+        };
+        executed.replies = replies;
+        Some(executed)
     }
 
-    fn complete_statement(&mut self, statement: &BatchedStatement<'_>, reply: Reply) {
-        self.completions[statement.index] = Some(Completion {
-            reply,
-            gate_lsn: Some(self.shared.store.get_head().lsn),
-            snapshot: None,
-            resume_step: None,
-        });
+    fn try_commit_writes(
+        &mut self,
+        writes: &ExecutedWrites,
+        access: BatchAccess<'_>,
+    ) -> Option<()> {
+        let (shared, mut commit) = (self.shared, access.create_commit(writes));
+        let (base, changes) = (shared.store.get_head(), commit.changes.clone());
+        let removed_rows = std::mem::take(&mut commit.removed_rows);
+        if (shared.get_locks().find_scan_lock(access.session, &changes)).is_some() {
+            return None;
+        }
+        let mut marks = SequenceHighWaterMarks::default();
+        if !changes.is_empty() || writes.sequence_uses.iter().any(|it| it.has_unlogged_value) {
+            let mut batch = CommitBatch::default();
+            batch.add_commit(commit);
+            marks = batch.try_commit(shared, self.connection)?;
+        }
+        shared.confirm_sequences(&writes.sessions, marks);
+        let (reads, key_locks) = (access.copy_reads(), access.key_locks.take());
+        shared.record_unlocked_commit(base, (&changes, reads), removed_rows, key_locks);
+        Some(())
     }
 
     fn create_speculative_task(&self, state: SessionState) -> Task {
@@ -353,8 +399,10 @@ pub fn execute_plan(
 /// Collects the writes of a batch, and stops at one for which a statement would wait.
 struct BatchAccess<'a> {
     shared: &'a DatabaseState,
-    /// Stands for all sessions of the batch, none of which holds a lock.
+    /// Stands for all sessions of the batch.
     session: SessionId,
+    /// Otherwise the batch commits before anything else runs, and only checks that its locks are available.
+    takes_locks: bool,
     buffer: RefCell<WriteBuffer>,
     key_locks: RefCell<Vec<(TreeId, Key, LockMode)>>,
     /// Present while reads are recorded.
@@ -366,6 +414,7 @@ impl<'a> BatchAccess<'a> {
         Self {
             shared,
             session,
+            takes_locks: false,
             buffer: RefCell::default(),
             key_locks: RefCell::default(),
             reads: (shared.get_locks().read_recorder.is_recording()).then(RefCell::default),
@@ -377,10 +426,27 @@ impl<'a> BatchAccess<'a> {
     }
 
     fn check_lock(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
-        let request = LockRequest::for_key(tree.table, tree.id, key, mode);
-        (self.shared.get_locks().is_available(self.session, &request))
-            .then_some(())
-            .ok_or_else(create_stop_error)
+        self.request_lock(&LockRequest::for_key(tree.table, tree.id, key, mode))
+    }
+
+    fn request_lock(&self, request: &LockRequest) -> Result<(), SqlError> {
+        let locks = self.shared.get_locks();
+        let is_granted = match self.takes_locks {
+            true => locks.try_acquire(self.session, request),
+            false => locks.is_empty() || locks.is_available(self.session, request),
+        };
+        is_granted.then_some(()).ok_or_else(create_stop_error)
+    }
+
+    fn create_commit(&self, writes: &ExecutedWrites) -> PendingCommit {
+        let buffer = self.buffer.borrow();
+        PendingCommit {
+            sessions: writes.sessions.clone(),
+            changes: Arc::new(Vec::from_iter(buffer.iter_changes())),
+            buffer_size: buffer.get_size(),
+            logged_reads: None,
+            removed_rows: buffer.iter_removed_rows().collect(),
+        }
     }
 }
 
@@ -412,13 +478,7 @@ impl TreeAccess for BatchAccess<'_> {
     }
 
     fn lock_written_table(&self, table: TreeId) -> Result<(), SqlError> {
-        let (locks, request) = (
-            self.shared.get_locks(),
-            LockRequest::for_table(table, TableMode::RowExclusive),
-        );
-        (locks.is_empty() || locks.is_available(self.session, &request))
-            .then_some(())
-            .ok_or_else(create_stop_error)
+        self.request_lock(&LockRequest::for_table(table, TableMode::RowExclusive))
     }
 
     fn lock_found_key(
@@ -427,7 +487,8 @@ impl TreeAccess for BatchAccess<'_> {
         key: Key,
         lookup: KeyLookup,
     ) -> Result<(), SqlError> {
-        if matches!(lookup, KeyLookup::ForeignKeyParent | KeyLookup::KeyChange) {
+        if !self.takes_locks && matches!(lookup, KeyLookup::ForeignKeyParent | KeyLookup::KeyChange)
+        {
             self.key_locks
                 .borrow_mut()
                 .push((tree.id, key.clone(), lookup.get_lock_mode()));

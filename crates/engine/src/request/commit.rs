@@ -3,6 +3,7 @@
 //! One that has written nothing is serialized at its snapshot. Any other is serialized at its commit: its
 //! locks have kept the keys that it writes unchanged, and under `SERIALIZABLE` its reads are validated.
 
+use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tenure_sql::schema::Namespace;
 use tenure_transaction::{LockRequest, RowWrite};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::commit_queue::{is_backlog, try_commit_in_queue};
 use super::notifications::{check_channel_actions, publish_channel_actions};
 use super::reordering::{ReorderedCommit, has_inconsistent_reads};
 use crate::connection::Connection;
@@ -175,6 +177,7 @@ async fn commit_buffer(
         waiter,
     } = scope.context;
     let (mut miss_count, mut reader_deadline) = (0, None);
+    let mut may_join_queue = true;
     loop {
         context.suspend_if_frozen()?;
         // A wait for the write lock would be hidden from the detection of deadlocks.
@@ -182,7 +185,14 @@ async fn commit_buffer(
             scope.release_connection();
             Box::pin(waiter.acquire(task, &LockRequest::for_database(false))).await?;
         }
-        if context.get_locks().write_lock.get_holder().is_some() {
+        let must_wait = context.get_locks().write_lock.get_holder().is_some();
+        if (must_wait || is_backlog(shared, 1)) && std::mem::take(&mut may_join_queue) {
+            if !Box::pin(try_commit_in_queue(scope, changes)).await? {
+                continue;
+            }
+            confirm_marks(context, SequenceHighWaterMarks::default());
+            return Ok(CommitOutcome::Committed);
+        } else if must_wait {
             scope.release_connection();
         }
         let write_guard = waiter.acquire_write_lock(task).await?;
@@ -241,7 +251,9 @@ async fn commit_buffer(
             (task.commit_check).replace(Some(Box::new(move || commit.check_readers())));
         }
         let result = connection
-            .run(task, |it| it.commit_changes(changes, &marks))
+            .run(task, |it| {
+                it.commit_changes(slice::from_ref(changes), &marks.values)
+            })
             .await;
         task.commit_check.take();
         task.set_miss_deferral(false);

@@ -1,6 +1,7 @@
 //! Runs the steps of a request, and ends transactions.
 //!
 //! - `worker_batch`, `batch` and `commit_batch` run the short requests of several sessions together.
+//! - `commit_queue` commits the buffers that wait for the write lock together, and `queued_batch` adds many at once.
 //! - `running` takes a session out of the table, and runs the steps of its request in order.
 //! - `step` runs one step, in the session's transaction or in one of its own.
 //! - `commit` and `savepoint` end a transaction or a part of it, and `notifications` applies its `NOTIFY`s.
@@ -9,7 +10,9 @@
 mod batch;
 mod commit;
 mod commit_batch;
+mod commit_queue;
 mod notifications;
+mod queued_batch;
 pub mod reordering;
 mod running;
 mod savepoint;
@@ -17,5 +20,6 @@ mod step;
 mod worker_batch;
 
 pub use self::batch::execute_batch;
+pub use self::queued_batch::{BatchOutcome, QueuedBatch};
 pub use self::running::execute_request;
 pub use self::worker_batch::WorkerBatch;

@@ -20,6 +20,7 @@ use crate::statement::observation::{RequestObservation, can_observe_data};
 use crate::statement::output::OutputBuffer;
 use crate::statement::scope::RequestContext;
 use crate::task::Task;
+use crate::transaction::Transaction;
 use crate::{Completion, OutputSink};
 
 pub async fn execute_request(
@@ -146,6 +147,41 @@ impl<'a> RunningRequest<'a> {
             has_output_of_deferred_work: false,
             is_finished: false,
         }))
+    }
+
+    /// For a request of a batch, which runs its only step instead of [`Self::run_steps`].
+    pub fn start_batched(shared: &'a DatabaseState, id: SessionId, request: &Request) -> Self {
+        let Ok(Some(request)) = Self::start(shared, id, request) else {
+            unreachable!("a batch runs only the idle sessions of a database that is serving");
+        };
+        let progress = &request.context.task.progress;
+        (progress.transfer_readiness).set(request.session.get_transfer_readiness());
+        request
+    }
+
+    pub fn get_task(&self) -> &Rc<Task> {
+        &self.context.task
+    }
+
+    pub fn get_transaction(&mut self) -> &mut Transaction {
+        (self.session.transaction.as_mut()).expect("the request commits a transaction")
+    }
+
+    /// Follows the commit of its transaction by a batch.
+    pub fn finish_commit(mut self) -> Completion {
+        self.end_transaction();
+        self.finish(Ok(None), vec![Output::Done { row_count: 0 }])
+    }
+
+    /// Ends a request that a batch has not run. Returns `None` if it must start again.
+    pub fn finish_without_effect(mut self) -> Option<Completion> {
+        let task = self.context.task.clone();
+        if task.control.get_interrupt() < Some(Interrupt::Cancel) {
+            self.is_finished = true;
+            return None;
+        }
+        self.end_transaction();
+        Some(self.finish(task.check_interrupt().map(|()| None), Vec::new()))
     }
 
     /// Refuses state that the writer lacks, and discards state that the gateway does not know of.
@@ -339,7 +375,7 @@ impl<'a> RunningRequest<'a> {
         is_shared.then(|| context.shared.get_schema_id(version.schema_lsn))
     }
 
-    pub fn finish(
+    fn finish(
         &mut self,
         result: Result<Option<usize>, SqlError>,
         outputs: Vec<Output>,

@@ -7,19 +7,17 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use tenure_pages::{PageProvider, Snapshot};
 use tenure_protocol::SessionId;
 use tenure_protocol::statement::{Reply, Request};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
 
-use super::batch::{execute_plan, find_execution, take_connection};
+use super::batch::{execute_plan, find_execution};
 use crate::Completion;
 use crate::connection::{Connection, Plan};
 use crate::state::DatabaseState;
 use crate::task::Task;
-use crate::workers::{BatchJob, BatchedReads, InterruptLog, Job};
+use crate::workers::{BatchJob, BatchedReads, InterruptLog, Job, receive_reply};
 
 const MAX_PLAN_COUNT: usize = 16;
 /// Also bounds how long a freeze or a cancel waits for the batch.
@@ -78,8 +76,8 @@ impl WorkerBatch {
         {
             return None;
         }
-        let worker_index = shared.workers.find_batch_worker(&shared.config)?;
-        let mut connection = take_connection(shared, &requests[0].1.state)?;
+        let worker_index = shared.workers.find_batch_worker()?;
+        let mut connection = shared.take_idle_connection(requests[0].1.state.pragmas)?;
         connection.view.open_snapshot();
         let plans = find_plans(&mut connection, requests, shared);
         let translations = plans.map(|(plans, indexes)| {
@@ -106,7 +104,7 @@ impl WorkerBatch {
             version: snapshot.get_version(),
             pages,
             replies: sender,
-            load: shared.workers.add_load(&shared.config, worker_index),
+            load: shared.workers.add_load(worker_index),
         };
         (shared.workers).send_job(
             &shared.config,
@@ -129,12 +127,11 @@ impl WorkerBatch {
     pub async fn wait_for_completions(
         mut self,
     ) -> (Vec<(SessionId, Completion)>, Vec<(SessionId, Request)>) {
-        let mut replies = timeout(REPLY_TIMEOUT, self.receive_replies())
-            .await
-            .unwrap_or_default()
-            .into_iter();
+        let (context, provider) = (&self.shared.task_context, &mut self.provider);
+        let replies = receive_reply(context, provider, &mut self.replies, REPLY_TIMEOUT).await;
+        let mut replies = replies.unwrap_or_default().into_iter();
         if replies.len() < self.reads.requests.len() {
-            (self.shared.workers.next_batch_at).set(Some(Instant::now() + BACKOFF_TIME));
+            self.shared.workers.suspend_batches(BACKOFF_TIME);
         }
         let (mut completions, mut other_requests) = (Vec::with_capacity(replies.len()), Vec::new());
         for (session, request) in &self.reads.requests {
@@ -154,19 +151,6 @@ impl WorkerBatch {
             completions.push((*session, completion));
         }
         (completions, other_requests)
-    }
-
-    async fn receive_replies(&mut self) -> Vec<Reply> {
-        loop {
-            let request = tokio::select! {
-                biased;
-                Some(request) = self.provider.requests.recv() => request,
-                replies = &mut self.replies => return replies.unwrap_or_default(),
-            };
-            // A page that is not cached ends the batch.
-            let task = Task::new(self.shared.task_context.clone(), Default::default());
-            self.provider.answer_request(&task, request).now_or_never();
-        }
     }
 
     fn report_interrupt(&self, session: SessionId, request: &Request) -> Option<Reply> {

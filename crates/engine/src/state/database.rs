@@ -5,14 +5,14 @@ use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
 use tenure_pages::{PageStore, Version};
-use tenure_protocol::statement::{SchemaId, StateId};
+use tenure_protocol::statement::{PragmaSet, SchemaId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SessionId};
 use tenure_runtime::memory::Reservation;
 use tenure_transaction::{
     CommitReads, Key, LockMode, NotificationQueue, RemovedRow, RowWrite, TreeId,
 };
 
-use super::{Session, SessionSlot, SessionTable};
+use super::{CommitQueue, Session, SessionSlot, SessionTable};
 use crate::DatabaseConfig;
 use crate::connection::{Connection, ConnectionPool};
 use crate::locks::Locks;
@@ -29,6 +29,10 @@ pub struct DatabaseState {
     pub pool: ConnectionPool,
     pub store: Rc<PageStore>,
     pub workers: Dispatcher,
+    pub executors: Dispatcher,
+    pub commit_queue: CommitQueue,
+    /// The batches of commits that an executor has applied.
+    pub executor_batch_count: Cell<u64>,
     pub concurrency_control: Cell<ConcurrencyControl>,
     /// For each late read, an LSN at or before the snapshot of its transaction. The commits after it are
     /// kept until the session's next request, which brings that transaction.
@@ -68,7 +72,13 @@ impl DatabaseState {
             last_mark_lsn: Cell::new(store.get_head().lsn),
             pool: ConnectionPool::new(store.clone(), config.limits),
             store,
-            workers: Dispatcher::default(),
+            workers: Dispatcher::new(
+                config.workers.map(|it| it.pool),
+                config.workers.map_or(0, |it| it.max_worker_count),
+            ),
+            executors: Dispatcher::new(config.executors.map(|it| it.pool), 1),
+            commit_queue: CommitQueue::default(),
+            executor_batch_count: Cell::new(0),
             concurrency_control: Cell::new(config.concurrency_control),
             transit_snapshots: RefCell::default(),
             inherited_schema: Cell::default(),
@@ -105,6 +115,23 @@ impl DatabaseState {
 
     pub fn get_locks(&self) -> &Locks {
         &self.task_context.locks
+    }
+
+    /// Returns a connection that has loaded the head's schema, for work that never waits.
+    pub fn take_idle_connection(&self, pragmas: PragmaSet) -> Option<Box<Connection>> {
+        if self.is_closed.get()
+            || self.is_frozen.get()
+            || self.pool.get_idle_connection_count() == 0
+        {
+            return None;
+        }
+        let schema_lsn = self.store.get_head().schema_lsn;
+        let connection = self.pool.take_connection(pragmas, schema_lsn).ok()?;
+        if connection.has_schema(schema_lsn) {
+            return Some(connection);
+        }
+        self.return_connection(connection);
+        None
     }
 
     /// Rolls back SQLite's transaction, and gives `connection` to the pool if another session can use it.

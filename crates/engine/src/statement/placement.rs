@@ -67,11 +67,7 @@ pub async fn start_on_worker(
     scope.release_connection();
     task.progress.count_access();
     let query = (shared.workers).start_query(config, task, plan, execution, snapshot);
-    let Some(part) = shared
-        .workers
-        .produce_part(config, task, &query, options)
-        .await?
-    else {
+    let Some(part) = shared.workers.produce_part(task, &query, options).await? else {
         task.placement.decision.set(Placement::Writer);
         plan.placement.set(Placement::Writer);
         return Ok(None);

@@ -142,6 +142,11 @@ impl Task {
         Ok(())
     }
 
+    /// Follows a commit that another request has published for this one.
+    pub fn confirm_commit(&self) {
+        self.is_committing.set(true);
+    }
+
     /// Lets the step yield and be interrupted again, until the next [`Self::begin_commit`]. Nothing
     /// may have been published yet.
     pub fn postpone_commit(&self) {

@@ -1,7 +1,6 @@
 //! Runs a batch of short autocommit reads on a worker database. It stops at the first that fails, waits or takes too long.
 
 use std::rc::Rc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -22,7 +21,7 @@ impl WorkerDatabase {
         let mut task = Task::new(self.context.clone(), job.reads.requests[0].1.state);
         task.remote_pages = Some(pages.clone());
         let (mut replies, mut read_time) = (Vec::new(), Duration::ZERO);
-        if let Ok(mut connection) = self.open_connection(&task, job.version).await {
+        if let Ok((mut connection, _)) = self.open_connection(&task, job.version).await {
             if let Ok(plans) = prepare_plans(&mut connection, &task, &job.reads).await {
                 let initial_time = cpu_share.get_total_time();
                 let reads = job
@@ -39,12 +38,7 @@ impl WorkerDatabase {
             self.return_connection(connection);
         }
         let cpu_time = read_time + task.usage.cpu_time.get();
-        self.usage
-            .cpu_time_ns
-            .fetch_add(cpu_time.as_nanos() as u64, Relaxed);
-        self.usage
-            .hit_count
-            .fetch_add(pages.hit_count.get(), Relaxed);
+        self.usage.add_usage(cpu_time, pages.hit_count.get());
         // The writer's thread then frees the requests that it allocated, and finds this worker idle.
         drop((job.reads, job.load));
         let _ = job.replies.send(replies);

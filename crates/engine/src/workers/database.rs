@@ -7,7 +7,6 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tenure_pages::{PageCache, PageStore, Snapshot, Version};
@@ -135,12 +134,11 @@ impl WorkerDatabase {
             let cpu_time = task.usage.cpu_time.get();
             let poll = future.as_mut().poll(context);
             let cpu_time = task.usage.cpu_time.get() - cpu_time;
-            (self.usage.cpu_time_ns).fetch_add(cpu_time.as_nanos() as u64, Relaxed);
             let hit_count = task
                 .remote_pages
                 .as_ref()
                 .map_or(0, |it| it.hit_count.take());
-            self.usage.hit_count.fetch_add(hit_count, Relaxed);
+            self.usage.add_usage(cpu_time, hit_count);
             let work_time = task.progress.work_time.get() - reported_time;
             if work_time >= PROGRESS_INTERVAL || poll.is_ready() {
                 reported_time += work_time;
@@ -154,11 +152,12 @@ impl WorkerDatabase {
         .await
     }
 
+    /// Returns a connection that reads the returned snapshot.
     pub async fn open_connection(
         &self,
         task: &Task,
         version: Version,
-    ) -> Result<Box<Connection>, SqlError> {
+    ) -> Result<(Box<Connection>, Rc<Snapshot>), SqlError> {
         let (pragmas, schema_lsn) = (task.environment.state.get().pragmas, version.schema_lsn);
         let connection = match self.pool.try_take_connection(pragmas, schema_lsn)? {
             Some(connection) => connection,
@@ -166,7 +165,7 @@ impl WorkerDatabase {
         };
         let snapshot = Snapshot::open(&self.store, version);
         connection.view.open_transaction_snapshot(&snapshot, false);
-        Ok(connection)
+        Ok((connection, snapshot))
     }
 
     async fn produce_rows(
@@ -180,7 +179,7 @@ impl WorkerDatabase {
         let (connection, new_plan) = match &mut query.connection {
             Some(connection) => (connection, None),
             slot => {
-                let connection = slot.insert(self.open_connection(task, job.version).await?);
+                let connection = slot.insert(self.open_connection(task, job.version).await?.0);
                 let plan = connection
                     .prepare_translated_plan(task, &job.translation)
                     .await?;

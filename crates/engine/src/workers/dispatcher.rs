@@ -1,4 +1,4 @@
-//! Chooses a worker for each query of one database.
+//! Chooses a worker for each job of one database.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -6,15 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use rustc_hash::FxHashMap;
+use tenure_pages::PageProvider;
 use tenure_protocol::SessionId;
 use tenure_runtime::task::Interrupt;
-use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
 
 use super::messages::{Job, LoadCounter, WorkerDatabaseSpec, WorkerUsage};
+use super::pool::{WorkerHandle, WorkerPool};
 use crate::DatabaseConfig;
-use crate::task::TaskContext;
+use crate::task::{Task, TaskContext};
 
 /// The sessions of a batch have no task in the session table that could be interrupted.
 pub type InterruptLog = RefCell<FxHashMap<SessionId, Interrupt>>;
@@ -27,17 +30,33 @@ struct WorkerDatabaseHandle {
     load: LoadCounter,
 }
 
-#[derive(Default)]
+/// One database's use of one pool, of workers or of executors.
 pub struct Dispatcher {
-    /// Empty, or one for each worker of the pool.
+    /// Empty without a pool.
+    workers: &'static [WorkerHandle],
+    /// How many of `workers` the database may use at the same time.
+    max_worker_count: usize,
+    /// Empty, or one for each of `workers`.
     worker_databases: RefCell<Vec<WorkerDatabaseHandle>>,
     usage: Arc<WorkerUsage>,
     interrupt_logs: RefCell<Vec<Weak<InterruptLog>>>,
-    pub next_batch_at: Cell<Option<Instant>>,
-    pub query_count: Cell<u64>,
+    next_batch_at: Cell<Option<Instant>>,
+    pub job_count: Cell<u64>,
 }
 
 impl Dispatcher {
+    pub fn new(pool: Option<&'static WorkerPool>, max_worker_count: usize) -> Self {
+        Self {
+            workers: pool.map_or(&[], |pool| &pool.workers),
+            max_worker_count,
+            worker_databases: RefCell::default(),
+            usage: Arc::default(),
+            interrupt_logs: RefCell::default(),
+            next_batch_at: Cell::new(None),
+            job_count: Cell::new(0),
+        }
+    }
+
     pub fn get_cpu_time(&self) -> Duration {
         Duration::from_nanos(self.usage.cpu_time_ns.load(Relaxed))
     }
@@ -52,37 +71,33 @@ impl Dispatcher {
             .for_each(|worker_database| worker_database.jobs = None);
     }
 
-    /// Returns the index of the least loaded worker that the database may use. `config` must have workers.
-    pub(super) fn choose_worker(&self, config: &DatabaseConfig) -> usize {
-        let worker_config = config.workers.expect("the database has workers");
-        let (workers, mut worker_databases) = (
-            &worker_config.pool.workers,
-            self.worker_databases.borrow_mut(),
-        );
-        worker_databases.resize_with(workers.len(), WorkerDatabaseHandle::default);
+    /// Returns the index of the least loaded worker that the database may use, unless there is no pool.
+    pub(super) fn choose_worker(&self) -> Option<usize> {
+        let mut worker_databases = self.worker_databases.borrow_mut();
+        worker_databases.resize_with(self.workers.len(), WorkerDatabaseHandle::default);
         let is_used = |index: &usize| worker_databases[*index].load.count_parts() > 0;
-        let mut indexes = Vec::from_iter((0..workers.len()).filter(is_used));
-        if indexes.len() < worker_config.max_worker_count {
-            indexes = Vec::from_iter(0..workers.len());
-        }
+        let indexes = 0..self.workers.len();
+        let can_use_further_worker =
+            indexes.clone().filter(is_used).count() < self.max_worker_count;
         let get_cost = |&index: &usize| {
             (
-                workers[index].load.count_parts(),
+                self.workers[index].load.count_parts(),
                 worker_databases[index].jobs.is_none(),
             )
         };
-        (indexes.into_iter().min_by_key(get_cost)).expect("the database may use a worker")
+        (indexes.filter(|index| can_use_further_worker || is_used(index))).min_by_key(get_cost)
     }
 
     /// Returns the index of an idle worker, if the database may start a batch.
-    pub fn find_batch_worker(&self, config: &DatabaseConfig) -> Option<usize> {
-        let workers = &config.workers?.pool.workers;
-        (self
-            .next_batch_at
-            .get()
-            .is_none_or(|time| time <= Instant::now()))
-        .then(|| self.choose_worker(config))
-        .filter(|index| workers[*index].load.count_parts() == 0)
+    pub fn find_batch_worker(&self) -> Option<usize> {
+        let is_suspended = (self.next_batch_at.get()).is_some_and(|time| time > Instant::now());
+        (self.choose_worker())
+            .filter(|index| !is_suspended && self.workers[*index].load.count_parts() == 0)
+    }
+
+    /// Makes [`Self::find_batch_worker`] return `None` for `duration`.
+    pub fn suspend_batches(&self, duration: Duration) {
+        self.next_batch_at.set(Some(Instant::now() + duration));
     }
 
     /// The result gets each interrupt until it is dropped.
@@ -105,14 +120,7 @@ impl Dispatcher {
     }
 
     pub fn send_job(&self, config: &DatabaseConfig, context: &TaskContext, index: usize, job: Job) {
-        let (workers, mut worker_databases) = (
-            &config
-                .workers
-                .expect("the database has workers")
-                .pool
-                .workers,
-            self.worker_databases.borrow_mut(),
-        );
+        let (workers, mut worker_databases) = (self.workers, self.worker_databases.borrow_mut());
         let start_worker_database = || {
             let (sender, jobs) = mpsc::unbounded_channel();
             let _ = workers[index].worker_databases.send(WorkerDatabaseSpec {
@@ -128,16 +136,37 @@ impl Dispatcher {
             .jobs
             .get_or_insert_with(start_worker_database)
             .send(job);
-        self.query_count.update(|count| count + 1);
+        self.job_count.update(|count| count + 1);
     }
 
     /// Counts a part on the worker at `index`, until the result is dropped.
-    pub fn add_load(&self, config: &DatabaseConfig, index: usize) -> [LoadCounter; 2] {
-        let pool = config.workers.expect("the database has workers").pool;
+    pub fn add_load(&self, index: usize) -> [LoadCounter; 2] {
         [
-            &pool.workers[index].load,
+            &self.workers[index].load,
             &self.worker_databases.borrow()[index].load,
         ]
         .map(LoadCounter::clone)
     }
+}
+
+/// Gives a speculative job the cached pages that it asks for. Returns `None` if it needs another page, ends
+/// without a reply or takes longer than `time_limit`.
+pub async fn receive_reply<T>(
+    context: &Rc<TaskContext>,
+    provider: &mut PageProvider,
+    reply: &mut oneshot::Receiver<T>,
+    time_limit: Duration,
+) -> Option<T> {
+    let serve_requests = async {
+        loop {
+            let request = tokio::select! {
+                biased;
+                reply = &mut *reply => return reply.ok(),
+                Some(request) = provider.requests.recv() => request,
+            };
+            let task = Task::new(context.clone(), Default::default());
+            provider.answer_request(&task, request).now_or_never();
+        }
+    };
+    timeout(time_limit, serve_requests).await.ok()?
 }

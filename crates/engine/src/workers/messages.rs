@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use tenure_sql::Translation;
 use tenure_transaction::ReadSet;
 use tokio::sync::{mpsc, oneshot};
 
+use super::apply::ApplyJob;
 use crate::DatabaseConfig;
 use crate::connection::{Connection, Plan};
 use crate::task::{SharedBudgets, StepInputs, Task};
@@ -22,6 +24,13 @@ use crate::task::{SharedBudgets, StepInputs, Task};
 pub struct WorkerUsage {
     pub cpu_time_ns: AtomicU64,
     pub hit_count: AtomicU64,
+}
+
+impl WorkerUsage {
+    pub fn add_usage(&self, cpu_time: Duration, hit_count: u64) {
+        (self.cpu_time_ns).fetch_add(cpu_time.as_nanos() as u64, Relaxed);
+        self.hit_count.fetch_add(hit_count, Relaxed);
+    }
 }
 
 /// The worker database lasts until `jobs` is closed and its jobs have ended.
@@ -35,6 +44,7 @@ pub struct WorkerDatabaseSpec {
 pub enum Job {
     Query(Box<QueryJob>),
     Batch(Box<BatchJob>),
+    Apply(Box<ApplyJob>),
 }
 
 type PlanExecutor = fn(&Connection, &Task, &Rc<Plan>, &Execution) -> Result<Vec<Output>, SqlError>;

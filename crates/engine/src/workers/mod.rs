@@ -4,6 +4,9 @@
 //! SQLite statement moves. A worker has its own instance of each database that uses it: its own connections and plans,
 //! over the pages that the writer's cache publishes. The threads share only immutable data, counters and channels.
 //!
+//! *Executors* are a second pool of such threads. They have the writers' priority, and get only short jobs.
+//!
+//! - `apply` writes a batch of commits to pages on an executor.
 //! - `query` is the request's handle to a query on a worker.
 //! - `dispatcher` chooses the worker, within the database's limit.
 //! - `pool` is the node's threads.
@@ -11,6 +14,7 @@
 //! - `database` runs one database's queries on one thread, with `read_only` access.
 //! - `messages` is what the two sides send each other.
 
+mod apply;
 mod batch;
 mod database;
 mod dispatcher;
@@ -19,7 +23,8 @@ mod pool;
 mod query;
 mod read_only;
 
-pub use self::dispatcher::{Dispatcher, InterruptLog};
+pub use self::apply::ApplyInput;
+pub use self::dispatcher::{Dispatcher, InterruptLog, receive_reply};
 pub use self::messages::{BatchJob, BatchedReads, Job, Part, PartOptions};
-pub use self::pool::{Worker, WorkerConfig, WorkerPool};
+pub use self::pool::{ExecutorConfig, Worker, WorkerConfig, WorkerPool};
 pub use self::query::WorkerQuery;

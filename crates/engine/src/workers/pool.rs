@@ -1,8 +1,10 @@
-//! The worker threads that the databases of one node share.
+//! The worker or executor threads that the databases of one node share.
 
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::LocalBoxFuture;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use tokio::sync::mpsc;
 
 use super::database::WorkerDatabase;
@@ -20,6 +22,18 @@ pub struct WorkerConfig {
     pub min_query_time: Duration,
     /// Fewer short reads than this stay on the writer's thread.
     pub min_batch_length: usize,
+}
+
+/// Executors do short work for a writer whose thread has a backlog, at its priority.
+#[derive(Clone, Copy, Debug)]
+pub struct ExecutorConfig {
+    pub pool: &'static WorkerPool,
+    /// A batch of fewer commits is applied on the writer's thread. With 1, every small commit joins the queue.
+    pub min_commit_count: usize,
+    /// Bounds how long a descheduled executor, or one that parses the schema, holds up all commits.
+    pub reply_timeout: Duration,
+    /// After a job without a result, the next batches stay on the writer's thread for this long.
+    pub backoff_time: Duration,
 }
 
 #[derive(Debug)]
@@ -55,23 +69,32 @@ impl WorkerPool {
 }
 
 impl Worker {
-    /// Lowers the priority of the thread, and runs queries until the pool is dropped. It needs a Tokio runtime
-    /// with timers, on which `spawn_local` works.
-    pub async fn run_queries(mut self) {
+    /// Like [`Self::run_jobs`], at a lower priority than the writers' threads have.
+    pub async fn run_queries(self) {
         // On Linux this sets the priority of one thread.
         let _ = rustix::process::nice(NICE_INCREMENT);
-        while let Some(spec) = self.worker_databases.recv().await {
-            tokio::task::spawn_local(run_worker_database(spec));
-        }
+        self.run_jobs().await
+    }
+
+    /// Runs until the pool is dropped. It needs a Tokio runtime with timers, on which `spawn_local` works.
+    pub async fn run_jobs(self) {
+        let spawn_job = async |job| drop(tokio::task::spawn_local(job));
+        self.into_jobs().for_each(spawn_job).await
+    }
+
+    /// Returns its jobs as they arrive. The caller may run them on any one thread and in any order, and may drop
+    /// those of an executor.
+    pub fn into_jobs(mut self) -> impl Stream<Item = LocalBoxFuture<'static, ()>> {
+        stream::poll_fn(move |context| self.worker_databases.poll_recv(context))
+            .flat_map_unordered(None, receive_jobs)
     }
 }
 
-async fn run_worker_database(mut spec: WorkerDatabaseSpec) {
-    let worker_database = Rc::new(WorkerDatabase::new(&spec.config, spec.budgets, spec.usage));
-    while let Some(job) = spec.jobs.recv().await {
-        match job {
-            Job::Query(job) => tokio::task::spawn_local(worker_database.clone().run_query(job)),
-            Job::Batch(job) => tokio::task::spawn_local(worker_database.clone().run_batch(job)),
-        };
-    }
+fn receive_jobs(mut spec: WorkerDatabaseSpec) -> impl Stream<Item = LocalBoxFuture<'static, ()>> {
+    let database = Rc::new(WorkerDatabase::new(&spec.config, spec.budgets, spec.usage));
+    stream::poll_fn(move |context| spec.jobs.poll_recv(context)).map(move |job| match job {
+        Job::Query(job) => database.clone().run_query(job).boxed_local(),
+        Job::Batch(job) => database.clone().run_batch(job).boxed_local(),
+        Job::Apply(job) => database.clone().run_apply(job).boxed_local(),
+    })
 }

@@ -39,7 +39,7 @@ impl Dispatcher {
             version: snapshot.get_version(),
             parts: receiver,
         };
-        let worker_index = self.choose_worker(config);
+        let worker_index = self.choose_worker().expect("the database has workers");
         self.send_job(config, &task.context, worker_index, Job::Query(job.into()));
         WorkerQuery {
             worker_index,
@@ -52,7 +52,6 @@ impl Dispatcher {
     /// interrupt or a failed fetch. The query can go on only after a part that has rows and is not its last.
     pub async fn produce_part(
         &self,
-        config: &DatabaseConfig,
         task: &Task,
         query: &WorkerQuery,
         options: PartOptions,
@@ -70,7 +69,7 @@ impl Dispatcher {
             inputs,
             pages,
             events: sender,
-            load: self.add_load(config, query.worker_index),
+            load: self.add_load(query.worker_index),
         }));
         (task.control.wait(receive_part(task, &mut provider, events))).await?
     }

@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 use tenure_engine::{Database, DatabaseConfig};
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::record::Record;
-use tenure_protocol::{ConcurrencyControl, Lsn, SqlState};
+use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlState};
 
 use self::oracle::{RecordedTransaction, dump_database, replay_history};
 use crate::support::*;
@@ -77,7 +77,7 @@ impl Run {
     }
 
     async fn run_transaction(&self, client: &mut Client, statements: Vec<String>) {
-        let first_lsn = self.storage.get_head_lsn();
+        let (first_lsn, session) = (self.storage.get_serial_position(), client.id);
         let (mut outcomes, mut commit_lsn) = (Vec::new(), None);
         let mut is_failed = false;
         for mut sql in statements {
@@ -89,7 +89,7 @@ impl Run {
             }
             self.yield_randomly(4).await;
             let request = client.send_sql(&sql);
-            let reply = watch_commit(&self.storage, &mut commit_lsn, request)
+            let reply = watch_commit(&self.storage, session, &mut commit_lsn, request)
                 .await
                 .reply;
             assert!(
@@ -122,7 +122,7 @@ impl Run {
                 break;
             }
         }
-        let head_lsns = first_lsn..=self.storage.get_head_lsn();
+        let head_lsns = first_lsn..=self.storage.get_serial_position();
         self.history.borrow_mut().push(RecordedTransaction {
             statements: outcomes,
             head_lsns,
@@ -231,18 +231,28 @@ impl Run {
     }
 }
 
-/// Awaits `request`, and sets `commit_lsn` if it appends a record.
+/// Awaits `request` of `session`, and sets `commit_lsn` to its serial position if it appends a record or commits
+/// in the queue.
 pub async fn watch_commit<T>(
     storage: &MemoryStorage,
+    session: SessionId,
     commit_lsn: &mut Option<Lsn>,
     request: impl Future<Output = T>,
 ) -> T {
-    let mut request = std::pin::pin!(request);
-    // Only this request runs during its poll, so a record appended then is its own.
+    let (mut request, start) = (std::pin::pin!(request), storage.get_serial_position());
+    let find_entry = |after: Lsn, entry| {
+        let order = storage.serial_order.borrow();
+        let index = order[after.0 as usize..]
+            .iter()
+            .rposition(|it| *it == entry)?;
+        Some(Lsn(after.0 + 1 + index as u64))
+    };
+    // Only this request and the queue run during its poll, so any other record appended then is its own.
     std::future::poll_fn(|context| {
-        let previous_lsn = storage.get_head_lsn();
+        let previous = storage.get_serial_position();
         let poll = request.as_mut().poll(context);
-        *commit_lsn = commit_lsn.or(Some(storage.get_head_lsn()).filter(|lsn| *lsn > previous_lsn));
+        *commit_lsn =
+            (find_entry(start, Some(session)).or(*commit_lsn)).or(find_entry(previous, None));
         poll
     })
     .await
@@ -334,4 +344,10 @@ fn oracle_rejects_a_stale_read_and_a_lost_update() {
     assert!(!check_history(record("SELECT x FROM t", &["0"], 2, None)));
     assert!(check_history(record(increment, &["2"], 1, Some(3))));
     assert!(!check_history(record(increment, &["1"], 1, Some(3))));
+}
+
+#[tokio::test]
+async fn histories_with_executors_match_plain_sqlite() {
+    enable_executors();
+    check_histories(ConcurrencyControl::Hybrid).await;
 }

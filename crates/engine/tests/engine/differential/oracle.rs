@@ -2,7 +2,7 @@
 //!
 //! The log gives the serial order. A transaction that appended a record must behave as if it ran alone
 //! at that record. Any other must behave as if it ran alone at some LSN that was the head while it was
-//! open, which is strict serializability.
+//! open, which is strict serializability. Each commit of a queued batch counts as a record of its own.
 
 use std::ops::RangeInclusive;
 

@@ -153,7 +153,7 @@ impl Run {
 
     async fn run_transaction(&self, client: &mut Client, transaction: Transaction) {
         let storage = &self.fixture.storage;
-        let first_lsn = storage.get_head_lsn();
+        let (first_lsn, id) = (storage.get_serial_position(), client.id);
         let (mut outcomes, mut commit_lsn, mut is_aborted) = (Vec::new(), None, false);
         let (mut open_cursor, mut is_deadlocked, mut was_in_cycle) = (None, false, false);
         let SessionId {
@@ -178,7 +178,7 @@ impl Run {
             model
                 .borrow_mut()
                 .start_statement(session, action.get_sql(), writes_exclusively);
-            let statement_lsn = storage.get_head_lsn();
+            let statement_lsn = storage.get_serial_position();
             let mut request = pin!(client.send_steps(create_steps(action)));
             let request = poll_fn(|context| {
                 let writer = self.router.get_writer();
@@ -190,7 +190,9 @@ impl Run {
                 request.as_mut().poll(context)
             });
             let mut record_lsn = None;
-            let reply = watch_commit(storage, &mut record_lsn, request).await.reply;
+            let reply = watch_commit(storage, id, &mut record_lsn, request)
+                .await
+                .reply;
             if reply.error.is_none()
                 && (transaction.begin.is_none() || action.get_sql() == "COMMIT")
             {
@@ -247,7 +249,7 @@ impl Run {
             outcomes,
             record: RecordedTransaction {
                 statements: Vec::new(),
-                head_lsns: first_lsn..=storage.get_head_lsn(),
+                head_lsns: first_lsn..=storage.get_serial_position(),
                 commit_lsn,
             },
             is_aborted,
@@ -270,7 +272,7 @@ impl Run {
                 .borrow_mut()
                 .push(RecordedTransaction {
                     statements: vec![(remove_locking_clause(sql), Some(Vec::new()))],
-                    head_lsns: first_lsn..=self.fixture.storage.get_head_lsn(),
+                    head_lsns: first_lsn..=self.fixture.storage.get_serial_position(),
                     commit_lsn: None,
                 });
         }
@@ -300,7 +302,7 @@ impl Run {
             .filter_map(parse_order)
             .collect();
         // Any other record only stores the counters of sequences, as the comparison of the contents shows.
-        let counter_records = ((1..=self.fixture.storage.get_head_lsn().0).map(Lsn))
+        let counter_records = ((1..=self.fixture.storage.get_serial_position().0).map(Lsn))
             .filter(|lsn| attempts.iter().all(|it| it.record.commit_lsn != Some(*lsn)))
             .map(|lsn| RecordedTransaction {
                 statements: Vec::new(),
@@ -579,5 +581,19 @@ async fn locking_clauses_fail_or_skip_only_for_a_lock() {
 /// This also shows that the check of the rule can fail.
 #[tokio::test(start_paused = true)]
 async fn optimistic_is_serializable_but_breaks_the_abort_rule() {
+    assert!(run_seeds(ConcurrencyControl::Optimistic).await.len() > 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn default_with_executors_is_serializable_and_follows_the_abort_rule() {
+    enable_executors();
+    if let Some(abort) = run_seeds(ConcurrencyControl::default()).await.first() {
+        panic!("{abort}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn optimistic_with_executors_is_serializable() {
+    enable_executors();
     assert!(run_seeds(ConcurrencyControl::Optimistic).await.len() > 20);
 }

@@ -1,4 +1,5 @@
 mod client;
+mod executors;
 mod outcome;
 mod router;
 mod schedule;
@@ -12,6 +13,7 @@ pub use client::{
     BlockedSink, Client, CollectingSink, GatedSink, create_describe_step, create_execution,
     decode_rows, parse_steps,
 };
+pub use executors::{create_executor, enable_executors};
 pub use outcome::{assert_outcomes, assert_outcomes_equal};
 pub use router::{Router, copy_temp_objects, send_ahead};
 pub use schedule::run_schedule;
@@ -30,6 +32,7 @@ impl Fixture {
     pub fn open(storage: Rc<MemoryStorage>, mut config: DatabaseConfig) -> Self {
         storage.writer_count.update(|count| count + 1);
         config.writer = WriterId(storage.writer_count.get());
+        config.executors = config.executors.or_else(executors::start_enabled_executor);
         let database = Database::open(config, storage.get_empty_image(), storage.clone()).unwrap();
         Self { storage, database }
     }

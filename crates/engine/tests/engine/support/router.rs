@@ -53,8 +53,13 @@ impl Router {
             let writer = self.get_writer();
             self.running_sessions.borrow_mut().insert(session);
             // Half of the sessions try a batch first, as a compute node does under load.
-            let batch = (session.sequence % 2 == 1).then(|| (session, request.clone()));
-            let completion = match writer.execute_batch(batch.as_slice()).pop().flatten() {
+            let mut batch =
+                Vec::from_iter((session.sequence % 2 == 1).then(|| (session, request.clone())));
+            let batched_completion = match writer.try_start_queued_batch(&mut batch) {
+                Some(queued_batch) => queued_batch.await.completions.pop().map(|it| it.1),
+                None => writer.execute_batch(&batch).pop().flatten(),
+            };
+            let completion = match batched_completion {
                 Some(completion) => completion,
                 None => writer.execute(session, request.clone(), sink).await,
             };

@@ -14,12 +14,14 @@ use tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST;
 use tenure_protocol::page::{Page, PageNumber, StartupImage, ZERO_PAGE};
 use tenure_protocol::record::{Base, Record};
 use tenure_protocol::staging::RecordKind;
-use tenure_protocol::{ClusterVersion, Lsn, SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, Lsn, SessionId, SqlError, SqlState};
 use tokio::sync::watch;
 
 #[derive(Default)]
 pub struct MemoryStorage {
     pub records: RefCell<Vec<Bytes>>,
+    /// `None` for each record, except that a batch of the commit queue has its sessions instead.
+    pub serial_order: RefCell<Vec<Option<SessionId>>>,
     versions: RefCell<BTreeMap<(PageNumber, Lsn), Box<Page>>>,
     page_count: Cell<u32>,
     /// The page count and the `last_written_lsn` of each fetch.
@@ -41,6 +43,11 @@ pub struct MemoryStorage {
 impl MemoryStorage {
     pub fn get_head_lsn(&self) -> Lsn {
         Lsn(self.records.borrow().len() as u64)
+    }
+
+    /// Returns what the head's LSN would be if each commit of the queue had a record of its own.
+    pub fn get_serial_position(&self) -> Lsn {
+        Lsn(self.serial_order.borrow().len() as u64)
     }
 
     pub fn get_empty_image(&self) -> StartupImage {
@@ -125,7 +132,14 @@ impl Storage for MemoryStorage {
         .boxed_local()
     }
 
+    fn record_queued_commits(&self, base_lsn: Lsn, sessions: &[SessionId]) {
+        let mut order = self.serial_order.borrow_mut();
+        let start = order.len() - (self.get_head_lsn().0 - base_lsn.0) as usize;
+        order.splice(start.., sessions.iter().copied().map(Some));
+    }
+
     fn append_record(&self, bytes: Bytes) {
+        self.serial_order.borrow_mut().push(None);
         let (record, head_lsn) = (Record::decode(&bytes).unwrap(), self.get_head_lsn());
         if record.kind.is_staged() {
             assert_eq!(record.page_count, self.page_count.get());

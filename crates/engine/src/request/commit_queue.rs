@@ -1,0 +1,249 @@
+//! Drives the [`CommitQueue`](crate::state::CommitQueue): validates a batch, has it applied, and publishes it.
+//!
+//! An executor applies a long batch, while this thread runs statements. That work is speculative. The batch takes
+//! effect at one point on this thread, and only if each of its requests could still commit then. Anything unusual
+//! refuses a commit, which then takes the write lock by itself. `journal/decisions/engine/commit-queue.md` has the reasons.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tenure_pages::{RemoteCommit, Snapshot};
+use tenure_protocol::{Revision, SessionId, SqlError};
+use tenure_transaction::{ReadSet, RowWrite};
+
+use super::commit_batch::{
+    CommitBatch, MAX_BATCH_BUFFER_SIZE, create_pending_commit, has_log_capacity,
+    is_batchable_transaction,
+};
+use crate::locks::WriteGuard;
+use crate::sequences::SequenceHighWaterMarks;
+use crate::state::{CommitState, DatabaseState, QueuedCommit};
+use crate::statement::scope::TransactionScope;
+use crate::task::Task;
+use crate::transaction::Transaction;
+use crate::workers::ApplyInput;
+
+/// The driver holds the write lock under this id, which no session has.
+const DRIVER_SESSION: SessionId = SessionId {
+    gateway: Revision(u64::MAX),
+    sequence: u64::MAX,
+};
+/// A batch takes no further commit once its buffers have this size.
+const MAX_BATCH_SIZE: usize = 4 * MAX_BATCH_BUFFER_SIZE;
+
+/// Returns whether the queue may take commits now. The reads of a commit are logged only when it runs by itself.
+pub fn is_queue_open(shared: &DatabaseState) -> bool {
+    !shared.is_frozen.get()
+        && !shared.is_closed.get()
+        && !shared.get_locks().read_recorder.is_recording()
+}
+
+/// Returns whether the driver has the write lock.
+pub fn is_queue_busy(shared: &DatabaseState) -> bool {
+    shared.get_locks().write_lock.get_holder() == Some(DRIVER_SESSION)
+}
+
+/// Returns whether a batch of `commit_count` commits is worth the hop to an executor.
+pub fn is_backlog(shared: &DatabaseState, commit_count: usize) -> bool {
+    (shared.config.executors).is_some_and(|it| commit_count >= it.min_commit_count)
+}
+
+/// Returns once each of `commits` is committed or refused. Their sessions must keep their locks until then.
+pub async fn wait_for_commits(shared: &DatabaseState, commits: &[Rc<QueuedCommit>]) {
+    let create_driver = || drive_queue(shared.clone_reference()).boxed_local();
+    (shared.commit_queue)
+        .wait_for_commits(commits, create_driver)
+        .await
+}
+
+/// Takes the reads of `transaction`, which [`restore_reads`] must give back.
+pub fn queue_transaction(
+    shared: &DatabaseState,
+    task: &Rc<Task>,
+    session: SessionId,
+    transaction: &mut Transaction,
+    changes: Arc<Vec<RowWrite>>,
+) -> Rc<QueuedCommit> {
+    let commit = create_pending_commit(shared, session, transaction, changes);
+    let (reads, snapshot_lsn) = match transaction.get_serializable_lsn() {
+        Some(lsn) => (std::mem::take(&mut transaction.read_set), lsn),
+        None => (ReadSet::default(), shared.store.get_head().lsn),
+    };
+    QueuedCommit::new(commit, reads, snapshot_lsn, vec![task.clone()])
+}
+
+pub fn restore_reads(transaction: &mut Transaction, commit: &QueuedCommit) {
+    if transaction.get_serializable_lsn().is_some() {
+        transaction.read_set = commit.reads.take();
+    }
+}
+
+/// Commits `changes` together with others, if it would otherwise wait for the write lock. Returns false if it
+/// has had no effect.
+pub async fn try_commit_in_queue(
+    scope: &mut TransactionScope<'_>,
+    changes: &Arc<Vec<RowWrite>>,
+) -> Result<bool, SqlError> {
+    let (shared, task) = (scope.context.shared, &scope.context.task);
+    scope.release_connection();
+    if !is_queue_open(shared)
+        || scope.connection.is_some()
+        || task.is_login_read_only
+        || !is_batchable_transaction(scope.transaction)
+    {
+        return Ok(false);
+    }
+    let session = scope.context.session;
+    let commits = [queue_transaction(
+        shared,
+        task,
+        session,
+        scope.transaction,
+        changes.clone(),
+    )];
+    task.progress.is_waiting_for_lock.set(true);
+    let result = task.control.wait(wait_for_commits(shared, &commits)).await;
+    task.progress.is_waiting_for_lock.set(false);
+    restore_reads(scope.transaction, &commits[0]);
+    // An interrupt can follow the commit.
+    match commits[0].get_state() {
+        CommitState::Committed => Ok(true),
+        _ => result.map(|()| false),
+    }
+}
+
+async fn drive_queue(shared: Rc<DatabaseState>) {
+    let write_lock = &shared.get_locks().write_lock;
+    let write_guard = write_lock.acquire(DRIVER_SESSION).await;
+    let mut commits = shared.commit_queue.list_waiting_commits();
+    while !commits.is_empty() {
+        commit_batch(&shared, &write_guard, commits).await;
+        write_guard.clear_running_commits();
+        commits = shared.commit_queue.list_waiting_commits();
+        // The next holder may wait for their locks, and the detection of deadlocks does not see this queue.
+        if write_lock.has_waiters() {
+            (commits.drain(..)).for_each(|it| it.set_state(CommitState::Refused));
+        }
+    }
+}
+
+/// Commits or refuses a prefix of `commits`.
+async fn commit_batch(
+    shared: &DatabaseState,
+    write_guard: &WriteGuard,
+    commits: Vec<Rc<QueuedCommit>>,
+) {
+    let (batch, members) = validate_commits(shared, write_guard, commits);
+    if members.is_empty() {
+        return;
+    }
+    let marks = batch.list_marks(shared);
+    let remote_commit = prepare_on_executor(shared, &batch, &marks).await;
+    // Empty records need no write lock.
+    let base = shared.store.get_head();
+    let is_running =
+        |it: &Rc<QueuedCommit>| it.get_state() == CommitState::Running && can_commit(it);
+    let is_committed = is_queue_open(shared)
+        && members.iter().all(is_running)
+        && match remote_commit.filter(|_| !has_index_change(shared)) {
+            Some(commit) => publish_remote_commit(shared, commit),
+            None => apply_with_idle_connection(shared, &batch, &marks),
+        };
+    if !is_committed {
+        return (members.iter()).for_each(|it| it.set_state(CommitState::Refused));
+    }
+    let sessions = batch.list_sessions();
+    batch.record_commits(shared, base, marks);
+    (shared.store.storage).record_queued_commits(base.lsn, &sessions);
+    for member in members {
+        member.tasks.iter().for_each(|task| task.confirm_commit());
+        member.set_state(CommitState::Committed);
+    }
+}
+
+fn can_commit(commit: &QueuedCommit) -> bool {
+    (commit.tasks.iter()).all(|task| task.check_interrupt().is_ok())
+}
+
+/// Returns the batch with its members, and refuses the commits that it has passed over.
+fn validate_commits(
+    shared: &DatabaseState,
+    write_guard: &WriteGuard,
+    commits: Vec<Rc<QueuedCommit>>,
+) -> (CommitBatch, Vec<Rc<QueuedCommit>>) {
+    let (mut batch, mut members) = (CommitBatch::default(), Vec::with_capacity(commits.len()));
+    let is_open = is_queue_open(shared) && has_log_capacity(shared);
+    for queued in commits {
+        if batch.get_size() >= MAX_BATCH_SIZE {
+            break;
+        }
+        let commit = queued
+            .commit
+            .take()
+            .expect("a waiting commit has its writes");
+        if is_open
+            && can_commit(&queued)
+            && batch.are_reads_current(shared, &queued.reads.borrow(), queued.snapshot_lsn)
+            && batch.accepts_writes(shared, &commit)
+        {
+            write_guard.add_running_commit(commit.sessions[0], commit.changes.clone());
+            batch.add_commit(commit);
+            queued.set_state(CommitState::Running);
+            members.push(queued);
+        } else {
+            queued.set_state(CommitState::Refused);
+        }
+    }
+    (batch, members)
+}
+
+/// An index change tracks the rows that commits write, and reserves free pages. An executor knows of neither.
+fn has_index_change(shared: &DatabaseState) -> bool {
+    !shared.task_context.row_trackers.is_empty() || shared.store.index_pages.has_reserved_trunk()
+}
+
+async fn prepare_on_executor(
+    shared: &DatabaseState,
+    batch: &CommitBatch,
+    marks: &SequenceHighWaterMarks,
+) -> Option<RemoteCommit> {
+    if !is_backlog(shared, batch.count_commits()) || has_index_change(shared) {
+        return None;
+    }
+    let index = shared.executors.find_batch_worker()?;
+    if !shared.store.cache.borrow_mut().publish_next_pages() {
+        return None;
+    }
+    let input = ApplyInput {
+        changes: batch.list_changes(),
+        sequence_values: marks.values.clone(),
+        max_size_bytes: (shared.task_context.max_size_bytes.get())
+            .filter(|_| !batch.only_deletes()),
+    };
+    let (config, snapshot) = (&shared.config, Snapshot::open_at_head(&shared.store));
+    (shared
+        .executors
+        .prepare_commit(config, &shared.task_context, index, snapshot, input))
+    .await
+}
+
+fn publish_remote_commit(shared: &DatabaseState, commit: RemoteCommit) -> bool {
+    let is_published = shared.store.publish_remote_commit(commit).is_ok();
+    debug_assert!(is_published, "the head has changed under the write lock");
+    (shared.executor_batch_count).update(|count| count + u64::from(is_published));
+    is_published
+}
+
+fn apply_with_idle_connection(
+    shared: &DatabaseState,
+    batch: &CommitBatch,
+    marks: &SequenceHighWaterMarks,
+) -> bool {
+    let Some(mut connection) = shared.take_idle_connection(Default::default()) else {
+        return false;
+    };
+    let is_committed = batch.try_apply(shared, &mut connection, marks);
+    shared.return_connection(connection);
+    is_committed
+}
