@@ -39,6 +39,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Short reads that miss the cache](decisions/engine/read-misses.md)
 - [Read-only logins and the size limit](decisions/engine/read-only-logins-and-size-limit.md)
 - [CPU for each request outside the engine](decisions/engine/request-cpu.md)
+- [One statement pipeline and one checkpoint](decisions/engine/statement-pipeline.md)
 - [Isolating tenants that share a process](decisions/engine/tenant-isolation.md)
 - [How many short reads go to a worker](decisions/engine/worker-batch-length.md)
 - [Reads on worker threads](decisions/engine/worker-threads.md)
@@ -571,6 +572,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A `REPEATABLE READ` transaction wrote by replaced definitions](bugs/replay-and-locks/repeatable-read-old-definitions.md)
 - [A handoff between releases fails an open insert](bugs/replay-and-locks/replay-across-builds.md)
 - [A replay used, and left behind, another time zone](bugs/replay-and-locks/replay-time-zone.md)
+- [A resumed step forgot what it had done before the handoff](bugs/replay-and-locks/resumed-step-forgets-its-wait.md)
 - [A deadlock after a handoff was not detected](bugs/replay-and-locks/resumed-waiter-hid-deadlock.md)
 - [`ROLLBACK TO` kept row locks](bugs/replay-and-locks/rollback-to-kept-locks.md)
 - [A write with RETURNING got 40001 although it had locked its row](bugs/replay-and-locks/row-lock-skips-running-write.md)

@@ -11,9 +11,10 @@
 //! - `handoff` moves a database's sessions and cache to another writer.
 //! - `database` is the handle through which a writer uses the engine.
 //! - `request` runs the steps of one request, commits, and batches.
+//! - `execution` runs the attempts of one statement.
 //! - `ddl` builds indexes, assigns OIDs and migrates what earlier releases stored.
 //! - `cursor` returns the rows of a query.
-//! - `statement` runs one statement, and the statements inside it.
+//! - `statement` has the stages of an attempt, and runs the statements inside one.
 //! - `state` is what a database and its sessions keep between requests.
 //! - `workers` runs long queries and applies commits on other threads.
 //! - `transaction` is an open transaction, and the access of its statements to rows.
@@ -30,6 +31,7 @@ mod connection;
 mod cursor;
 mod database;
 mod ddl;
+mod execution;
 mod foreign_keys;
 mod handoff;
 mod interface;

@@ -4,6 +4,7 @@
 //! transaction. It keeps one only for temp objects, a streaming cursor or page writes. Before each
 //! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
+mod descriptor;
 mod migration_step;
 mod nested;
 mod plan;
@@ -20,10 +21,14 @@ mod warming;
 
 use std::rc::Rc;
 
+use tenure_pages::{PageStore, PageView};
 use tenure_protocol::statement::{PragmaSet, SessionState, Settings, TypeOid};
 use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_runtime::limits::{Limits, create_limit_error};
+use tenure_runtime::memory::Reservation;
 use tenure_sql::{SearchPath, Template, Translation, is_migration_step, is_schema_edit};
 
+pub use self::descriptor::{DatabaseLock, PlanDescriptor, ResultDependency, StatementKind};
 pub use self::migration_step::MigrationStep;
 pub use self::nested::NestedPlan;
 use self::plan::StatementCache;
@@ -31,10 +36,6 @@ pub use self::plan::{HotStatement, Plan};
 pub use self::pool::ConnectionPool;
 use self::pool::PoolSlot;
 pub use self::running_plan::{Progress, RunningPlan};
-use tenure_pages::{PageStore, PageView};
-use tenure_runtime::limits::{Limits, create_limit_error};
-use tenure_runtime::memory::Reservation;
-
 use self::schema::{ConnectionSchema, RelationCache, SharedRelationCache};
 use self::sqlite_transaction::SqliteSavepoints;
 use self::temp::TempState;

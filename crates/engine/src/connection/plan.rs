@@ -13,8 +13,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::memory::ProgramCharge;
-use tenure_sql::routines::RowSet;
-use tenure_sql::routines::Step;
+use tenure_sql::routines::{RowSet, Step};
 use tenure_sql::schema::{Namespace, Schema};
 use tenure_sql::sequence_calls::TARGET_LOOKUP;
 use tenure_sql::{
@@ -22,7 +21,7 @@ use tenure_sql::{
 };
 use tenure_transaction::TreeId;
 
-use super::Connection;
+use super::{Connection, PlanDescriptor};
 use crate::sqlite::{
     Effects, ProgramUse, SCHEMA_TREE, STATISTICS_PREFIX, Statement, TableUse, VIEW_AND_TRIGGER_TREE,
 };
@@ -60,6 +59,7 @@ pub struct Plan {
     /// The [`checksum_names`] and the [`checksum_modifiers`] of `columns`.
     pub(super) column_checksums: [u32; 2],
     pub effects: Effects,
+    pub(super) descriptor: OnceCell<PlanDescriptor>,
     pub(super) program_use: ProgramUse,
     pub table_use: Rc<TableUse>,
     pub is_read_only: bool,
@@ -178,6 +178,7 @@ impl Plan {
             columns: columns.into(),
             untyped_column_indexes,
             effects,
+            descriptor: OnceCell::new(),
             program_use,
             table_use: Rc::new(handle.take_table_use()),
             is_read_only,

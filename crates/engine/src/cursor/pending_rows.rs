@@ -17,8 +17,8 @@ use super::portal::{
 use super::row_locks::{append_locks, collect_row_locks};
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::sqlite::{SCHEMA_TREE, SystemEnvironment, VIEW_AND_TRIGGER_TREE};
-use crate::statement::execution::{StartedStatement, prepare_execution, prepare_plan};
-use crate::statement::output::describe_plan;
+use crate::statement::output::{StartedStatement, describe_plan};
+use crate::statement::preparation::{prepare_execution, prepare_plan};
 use crate::statement::read_locks::lock_fetched_reads;
 use crate::statement::scope::TransactionScope;
 use crate::statement::snapshots::choose_snapshot;

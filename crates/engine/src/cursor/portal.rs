@@ -10,9 +10,8 @@ use tenure_protocol::statement::{CursorId, Output, RowLimit};
 use tenure_protocol::{IsolationLevel, SqlError, SqlState};
 use tenure_runtime::limits::create_limit_error;
 use tenure_runtime::task::is_suspension_error;
-use tenure_sql::LockingClause;
-use tenure_sql::SearchPath;
 use tenure_sql::routines::create_unsupported_error;
+use tenure_sql::{LockingClause, SearchPath};
 use tenure_transaction::ReadSet;
 
 use super::pending_rows::read_declared_queries;
@@ -110,7 +109,7 @@ fn find_omitting_savepoint(scope: &TransactionScope<'_>, query: &PortalQuery) ->
     let state = query.definition.inputs.clause_state.as_ref()?;
     let written_range = query.definition.buffer_length..scope.transaction.buffer.len();
     let mut savepoints = scope.transaction.savepoints.iter();
-    (savepoints.rposition(|it| written_range.contains(&it.buffer_length)))
+    (savepoints.rposition(|it| written_range.contains(&it.checkpoint.buffer_length)))
         .filter(|_| state.has_skipped_rows() && must_lock_all_rows(scope, &state.clauses))
 }
 
@@ -595,6 +594,9 @@ pub async fn continue_query<T>(
     let (result, outcome) = run_in_query(scope, query, connection, function).await;
     if outcome.restart.is_some() {
         return Err(create_update_conflict_error());
+    } else if result.as_ref().is_err_and(is_suspension_error) {
+        // The client gets none of the rows, so the resumed step may still move to a newer snapshot.
+        return result;
     }
     add_fetched_reads(scope, query, outcome.reads)?;
     // A locking clause rechecks its rows, so the age of its snapshot is harmless.

@@ -14,7 +14,7 @@ use tenure_sql::schema::{DefinitionSet, DefinitionUse};
 use tenure_transaction::{KeyRange, TreeId};
 
 use crate::connection::{Connection, Plan};
-use crate::statement::execution::prepare_execution;
+use crate::statement::preparation::prepare_execution;
 use crate::statement::scope::TransactionScope;
 
 /// No tree has this root. A read of it records that a query has used an outdated definition.

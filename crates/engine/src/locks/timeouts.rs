@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
-use tenure_protocol::statement::Step;
+use tenure_protocol::statement::{Step, TransactionMode};
 use tokio::time::Instant;
 
 use super::state::LockState;
@@ -191,7 +191,14 @@ impl LockState {
     ) -> Option<SuspendedStep> {
         self.timeouts.end_pause();
         let step = self.timeouts.suspended_steps.remove(&session)?;
-        if first_step.map(compute_fingerprint) != Some(step.fingerprint) {
+        // No other step waits outside a transaction, although several have the fingerprint of `BEGIN IMMEDIATE`.
+        let can_start_with_wait = matches!(
+            first_step,
+            Some(Step::Execute(_) | Step::Begin(TransactionMode::Immediate))
+        );
+        if first_step.map(compute_fingerprint) != Some(step.fingerprint)
+            || step.has_ended && !can_start_with_wait
+        {
             self.release_suspended_step(session, step);
             return None;
         }

@@ -29,9 +29,9 @@ use crate::cursor::portal::INITIAL_ROWS_CAPACITY;
 use crate::sequences::{SequenceHighWaterMarks, StatementSequences};
 use crate::sqlite::{KeyLookup, TreeAccess};
 use crate::state::{DatabaseState, PendingCommit};
+use crate::statement::change_counts::count_changes;
 use crate::statement::output::describe_plan;
 use crate::statement::sequences::enable_sequences;
-use crate::statement::write::count_changes;
 use crate::task::Task;
 use crate::transaction::get_write_mode;
 
@@ -77,7 +77,8 @@ pub struct ExecutedWrites {
 impl ExecutedWrites {
     pub fn roll_back(self, shared: &DatabaseState) {
         let mut sequences = shared.get_sequences();
-        (self.sequence_uses.into_iter().rev()).for_each(|it| it.release_values(&mut sequences));
+        (self.sequence_uses.into_iter().rev())
+            .for_each(|it| drop(it.release_values(&mut sequences)));
         (self.sessions.into_iter()).for_each(|session| sequences.end_transaction(session));
     }
 

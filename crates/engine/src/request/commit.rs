@@ -18,17 +18,17 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::commit_queue::{is_backlog, try_commit_in_queue};
 use super::notifications::{check_channel_actions, publish_channel_actions};
-use super::reordering::{ReorderedCommit, has_inconsistent_reads};
+use super::reordering::ReorderedCommit;
 use crate::connection::Connection;
 use crate::ddl::oids::keep_oid_floor;
+use crate::execution::{run_command, start_statement};
 use crate::sequences::SequenceHighWaterMarks;
 use crate::sqlite::SCHEMA_TREE;
 use crate::statement::attempts::Attempts;
-use crate::statement::execution::{run_command, start_statement};
 use crate::statement::high_water_marks::write_private_marks;
 use crate::statement::scope::{RequestContext, TransactionScope};
 use crate::statement::sequences::{finish_sequence_use, log_statement_marks};
-use crate::statement::snapshots::{abort_for_conflict, are_reads_current};
+use crate::statement::snapshots::{abort_for_conflict, are_reads_current, has_inconsistent_reads};
 use crate::statement::table_locks::list_rewritten_trees;
 use crate::transaction::{PageChanges, create_conflict_error};
 
@@ -125,7 +125,8 @@ pub async fn commit_transaction(
 
 async fn fire_deferred_triggers(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
     let execution = Execution::new("SET CONSTRAINTS ALL IMMEDIATE".into());
-    let result = start_statement(scope, &mut Attempts::start(scope), &execution, 0).await;
+    let mut attempts = Attempts::start(scope);
+    let result = start_statement(scope, &mut attempts, &execution, 0).await;
     finish_sequence_use(scope, result).await?.portal.map(drop)
 }
 

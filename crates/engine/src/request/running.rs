@@ -129,17 +129,21 @@ impl<'a> RunningRequest<'a> {
                 .as_ref()
                 .and_then(|it| it.get_serializable_lsn()),
         );
+        let waiter = LockWaiter::new(
+            shared.get_locks(),
+            id,
+            request.timeouts.lock_ms,
+            request.steps.first(),
+        );
+        if !waiter.is_resumed() {
+            shared.get_sequences().take_suspended_values(id);
+        }
         Ok(Some(Self {
             context: RequestContext {
                 shared,
                 session: id,
                 task,
-                waiter: LockWaiter::new(
-                    shared.get_locks(),
-                    id,
-                    request.timeouts.lock_ms,
-                    request.steps.first(),
-                ),
+                waiter,
             },
             session,
             can_observe_data: request.steps.iter().any(can_observe_data),

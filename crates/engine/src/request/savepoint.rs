@@ -9,7 +9,7 @@ use crate::cursor::portal::close_queries;
 use crate::statement::exclusive::release_locks_after;
 use crate::statement::read_locks::can_lock_reads;
 use crate::statement::scope::TransactionScope;
-use crate::transaction::{RowOrigin, Savepoint};
+use crate::transaction::{Checkpoint, RowOrigin, Savepoint};
 
 pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<(), SqlError> {
     let (context, index) = (scope.context, scope.transaction.savepoints.len());
@@ -19,7 +19,7 @@ pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
     update_connection(scope, |it| it.create_savepoint(index))?;
-    let sequence_position = scope.save_sequence_position();
+    let checkpoint = Checkpoint::new(scope);
     let transaction = &mut *scope.transaction;
     let private_snapshot = transaction
         .page_writes
@@ -27,16 +27,10 @@ pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<
         .and(transaction.snapshot.as_ref());
     transaction.savepoints.push(Savepoint {
         name: name.to_owned(),
-        buffer_length: transaction.buffer.len(),
-        channel_action_count: transaction.channel_actions.len(),
+        checkpoint,
         lock_position: context.get_locks().get_position(context.session),
-        deferred_position: transaction.deferred_checks.get_position(),
         page_position: private_snapshot.map(|snapshot| snapshot.create_savepoint()),
-        page_removal_count: transaction.get_page_removals().len(),
         check_read_count: transaction.check_reads.len(),
-        page_row_position: transaction.page_rows.get_position(),
-        sequence_position,
-        unfetched_writes: transaction.unfetched_writes.clone(),
         has_later_write: false,
     });
     Ok(())
@@ -94,28 +88,19 @@ pub fn roll_back_to_savepoint(
     if has_later_write || ends_page_writes {
         // These started after the savepoint, so PostgreSQL closes them too.
         close_queries(scope, |it| {
-            it.definition.is_private || it.definition.buffer_length > savepoint.buffer_length
+            it.definition.is_private
+                || it.definition.buffer_length > savepoint.checkpoint.buffer_length
         });
         update_connection(scope, |it| it.roll_back_to_savepoint(index))?;
     }
+    savepoint.checkpoint.roll_back(scope);
     let transaction = &mut *scope.transaction;
-    transaction.truncate_buffer(savepoint.buffer_length);
-    transaction.page_rows.truncate(savepoint.page_row_position);
-    (transaction.unfetched_writes).roll_back_to(&savepoint.unfetched_writes);
     for portal in &mut transaction.portals {
         (portal.locks.iter_mut()).for_each(|it| it.may_be_released = true);
         if portal.origin == RowOrigin::AfterSavepoint(index) {
             portal.origin = RowOrigin::Undone;
         }
     }
-    transaction
-        .channel_actions
-        .truncate(savepoint.channel_action_count);
-    scope
-        .context
-        .get_sequences()
-        .roll_back_to(scope.context.session, savepoint.sequence_position);
-    (transaction.deferred_checks).roll_back_to(&savepoint.deferred_position);
     if let Some(snapshot) = transaction
         .page_writes
         .as_ref()
@@ -123,9 +108,6 @@ pub fn roll_back_to_savepoint(
     {
         snapshot.roll_back_to(savepoint.page_position.unwrap_or_default());
         transaction.page_writes.take_if(|_| ends_page_writes);
-    }
-    if let Some(page_writes) = &mut transaction.page_writes {
-        (page_writes.changes.removals).truncate(savepoint.page_removal_count);
     }
     let mut reads = Vec::new();
     if must_lock_reads(scope) {

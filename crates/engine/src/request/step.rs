@@ -5,7 +5,6 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::task::is_suspension_error;
 
 use super::commit::{CommitOutcome, commit_transaction, run_deferred_work};
-use super::reordering::has_inconsistent_reads;
 use super::savepoint::{
     create_savepoint, find_savepoint, release_savepoint, roll_back_to_savepoint,
 };
@@ -17,16 +16,14 @@ use crate::cursor::portal::{
     check_origin, fetch_rows, get_max_row_count, keep_new_portal, open_stream, send_rows,
 };
 use crate::ddl::oids::log_oid_floor;
+use crate::execution::{describe_statement, run_command, start_statement};
 use crate::state::Session;
 use crate::statement::attempts::{AttemptFailure, Attempts};
 use crate::statement::exclusive::{become_exclusive, end_page_writes};
-use crate::statement::execution::{
-    StartedStatement, describe_statement, run_command, start_statement,
-};
-use crate::statement::output::{OutputBuffer, describe_plan};
+use crate::statement::output::{OutputBuffer, StartedStatement, describe_plan};
 use crate::statement::scope::{RequestContext, TransactionScope};
-use crate::statement::sequences::finish_sequence_use;
-use crate::statement::snapshots::abort_for_conflict;
+use crate::statement::sequences::{finish_sequence_use, resume_sequence_use};
+use crate::statement::snapshots::{abort_for_conflict, has_inconsistent_reads};
 use crate::transaction::{
     PendingRows, Portal, PortalQuery, Restart, RowOrigin, Stream, Transaction,
 };
@@ -83,7 +80,7 @@ pub async fn run_step(
     };
     let had_snapshot = scope.transaction.snapshot.is_some();
     let had_page_writes = scope.transaction.page_writes.is_some();
-    let lock_position = context.get_locks().get_position(context.session);
+    let lock_position = context.get_statement_lock_position();
     outputs.has_savepoint = !scope.transaction.savepoints.is_empty();
     let mut result = match step {
         _ if !scope.transaction.has_snapshot_for_reads() && *step != Step::Rollback => {
@@ -330,6 +327,7 @@ async fn run_and_autocommit(
     first_part_size: usize,
 ) -> Result<StartedStatement, SqlError> {
     let (context, mut attempts) = (scope.context, Attempts::start(scope));
+    resume_sequence_use(context);
     attempts.declared_snapshot =
         (pending_rows.as_ref()).and_then(|it| find_declared_snapshot(scope, it));
     attempts.pending_rows = pending_rows.filter(|it| it.postponed_start.is_none());

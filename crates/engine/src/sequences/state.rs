@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::page::PageNumber;
+use tenure_protocol::version::FieldSince;
 use tenure_protocol::{Lsn, SessionId};
 use tenure_sql::schema::Namespace;
 
 use super::changes::SequenceChanges;
 use super::counters::{Counters, SequenceHighWaterMarks};
+use super::statement::SuspendedValues;
 
 /// For one session.
 const MAX_CURRENT_VALUE_COUNT: usize = 10_000;
@@ -87,6 +89,8 @@ pub struct Sequences {
     temp_counters: FxHashMap<SessionId, Counters>,
     transactions: FxHashMap<SessionId, TransactionChanges>,
     pub(super) current_values: FxHashMap<SessionId, CurrentValues>,
+    #[serde(with = "FieldSince::<7>")]
+    suspended_values: FxHashMap<SessionId, SuspendedValues>,
 }
 
 impl Sequences {
@@ -227,12 +231,23 @@ impl Sequences {
         self.end_transaction(session);
         self.remove_temp_counters(session);
         self.current_values.remove(&session);
+        self.take_suspended_values(session);
+    }
+
+    pub fn keep_suspended_values(&mut self, session: SessionId, values: SuspendedValues) {
+        self.suspended_values.insert(session, values);
+    }
+
+    pub fn take_suspended_values(&mut self, session: SessionId) -> Option<SuspendedValues> {
+        (!self.suspended_values.is_empty()).then(|| self.suspended_values.remove(&session))?
     }
 
     /// Returns the state for the candidate of a handoff.
     pub fn export_state(&mut self) -> Self {
         let state = self.clone();
+        // The candidate may show these values even if the handoff fails.
         self.counters.skip_to_marks();
+        self.suspended_values.clear();
         state
     }
 }

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Weak;
 
+use serde::{Deserialize, Serialize};
 use tenure_protocol::{Lsn, SessionId};
 use tenure_sql::schema::Namespace;
 use tenure_transaction::LockPosition;
@@ -31,6 +32,13 @@ struct SequenceUse {
     usage: Usage,
     /// The `currval` that the attempt has set.
     current_value: Option<i64>,
+}
+
+/// The values that a suspended statement could not return to their counters. It takes them again when it resumes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SuspendedValues {
+    usages: Vec<(SequenceId, Usage)>,
+    has_value_under_lock: bool,
 }
 
 type EarlyRead = Option<(Namespace, String)>;
@@ -300,15 +308,43 @@ impl StatementSequences {
     }
 
     /// Ends a statement that has shown nothing and will be sent again. Its values return to their counters,
-    /// unless another statement has taken later ones.
-    pub fn release_values(self, sequences: &mut Sequences) {
-        for SequenceUse { id, usage, .. } in self.uses {
+    /// unless another statement has taken later ones. The result has those others.
+    pub fn release_values(self, sequences: &mut Sequences) -> Option<SuspendedValues> {
+        let mut usages = Vec::new();
+        for SequenceUse { id, mut usage, .. } in self.uses {
             let (changes, counters) = sequences.get_changes(self.session, id.get_namespace());
-            if let Some(counter) = changes.find_version(counters, usage.counter_version) {
-                counter.value = usage
-                    .find_previous_value(counter.value)
-                    .unwrap_or(counter.value);
+            let Some(counter) = changes.find_version(counters, usage.counter_version) else {
+                continue;
+            };
+            usage.undo_attempt();
+            if let Some(value) = usage.find_previous_value(counter.value) {
+                counter.value = value;
+                usage.discard_last_values();
             }
+            // No other session takes values of a temp table.
+            if !id.is_temp && usage.has_only_undone_values() {
+                usages.push((id, usage));
+            }
+        }
+        (!usages.is_empty()).then_some(SuspendedValues {
+            usages,
+            has_value_under_lock: self.has_value_under_lock,
+        })
+    }
+
+    /// Returns the state of a statement whose first attempt reuses `values`.
+    pub fn resume(session: SessionId, values: SuspendedValues) -> Self {
+        let create_use = |(id, usage)| SequenceUse {
+            id,
+            usage,
+            current_value: None,
+        };
+        Self {
+            uses: values.usages.into_iter().map(create_use).collect(),
+            has_value_under_lock: values.has_value_under_lock,
+            // A deadlock may have released them while it was suspended.
+            has_lost_locks: true,
+            ..Self::new(session)
         }
     }
 

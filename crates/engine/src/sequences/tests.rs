@@ -116,11 +116,13 @@ fn find_repeated_value(seed: u64, defect: Option<Defect>) -> Option<i64> {
                 statement.undo_attempt();
                 writer.run_attempt(statement, value_count);
             }
-            (45..50, Some(index)) => writer
-                .statements
-                .remove(index)
-                .0
-                .release_values(&mut writer.sequences),
+            (45..50, Some(index)) => drop(
+                writer
+                    .statements
+                    .remove(index)
+                    .0
+                    .release_values(&mut writer.sequences),
+            ),
             (50..55, _) => writer.start_commit(),
             (55..60, _) => writer.finish_commit(),
             (60, _) => writer = writer.create_successor(Sequences::default()),

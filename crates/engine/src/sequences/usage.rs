@@ -3,17 +3,19 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
+
 /// A statement with more operations on one counter takes new values in its next attempt.
 const MAX_OPERATION_COUNT: usize = 4096;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Operation {
     Take { first: i64, last: i64 },
     Assign { value: i64, previous: i64 },
 }
 
 /// One statement's operations on one counter.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// The version of the counter after the last of them.
     pub counter_version: u64,
@@ -103,6 +105,17 @@ impl Usage {
             }
             _ => None,
         }
+    }
+
+    /// Follows an undone attempt whose last consecutive values have returned to the counter.
+    pub fn discard_last_values(&mut self) {
+        self.undone.pop_back();
+    }
+
+    /// Returns whether its undone attempt has taken values and assigned none.
+    pub fn has_only_undone_values(&self) -> bool {
+        !self.undone.is_empty()
+            && (self.undone.iter()).all(|it| matches!(it, Operation::Take { .. }))
     }
 
     fn push_operation(&mut self, operation: Operation) {

@@ -8,11 +8,11 @@ use std::rc::Rc;
 use tenure_pages::{PageMiss, Snapshot};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::SessionState;
-use tenure_transaction::{LockPosition, LockTarget, ReadSet};
+use tenure_transaction::{LockPosition, LockRequest, LockTarget, ReadSet};
 
 use super::exclusive::{
-    become_exclusive, end_page_writes, may_stall_writers, start_page_writes,
-    wait_until_writers_stall,
+    OVERTAKE_DELAY, acquire_database, become_exclusive, end_page_writes, may_stall_writers,
+    start_page_writes, wait_until_writers_stall,
 };
 use super::latest_snapshot_retry::{restore_original_snapshot, start_head_attempts};
 use super::scope::TransactionScope;
@@ -20,9 +20,7 @@ use super::sequences::undo_sequence_use;
 use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::cursor::snapshots::advance_with_portals;
 use crate::ddl::index_change::{IndexPreparation, IndexTarget};
-use crate::foreign_keys::DeferredPosition;
-use crate::sequences::SequencePosition;
-use crate::transaction::{PendingRows, Restart, TableReads};
+use crate::transaction::{Checkpoint, PendingRows, Restart, TableReads};
 
 /// A statement waits for any further page on its connection, so a scan does not keep starting again.
 const MAX_DEFERRED_MISS_COUNT: usize = 4;
@@ -43,13 +41,16 @@ impl From<SqlError> for AttemptFailure {
     }
 }
 
+impl From<Restart> for AttemptFailure {
+    fn from(restart: Restart) -> Self {
+        Self::Restart(restart)
+    }
+}
+
 /// The state before a statement's first attempt.
 pub struct Attempts {
     state: SessionState,
-    pub buffer_length: usize,
-    channel_action_count: usize,
-    deferred_position: DeferredPosition,
-    sequence_position: SequencePosition,
+    pub checkpoint: Checkpoint,
     pub lock_position: LockPosition,
     pub had_snapshot: bool,
     pub had_started_locking: bool,
@@ -67,20 +68,16 @@ pub struct Attempts {
 }
 
 impl Attempts {
-    pub fn start(scope: &TransactionScope<'_>) -> Self {
+    pub fn start(scope: &mut TransactionScope<'_>) -> Self {
+        let context = scope.context;
+        let lock_position = context.get_statement_lock_position();
         Self {
-            state: scope.context.task.environment.state.get(),
-            buffer_length: scope.transaction.buffer.len(),
-            channel_action_count: scope.transaction.channel_actions.len(),
-            deferred_position: scope.transaction.deferred_checks.get_position(),
-            sequence_position: scope.save_sequence_position(),
+            state: context.task.environment.state.get(),
+            checkpoint: Checkpoint::new(scope),
             had_snapshot: scope.transaction.snapshot.is_some(),
-            had_started_locking: scope.context.has_started_locking(),
+            had_started_locking: context.had_started_locking_at(lock_position),
             had_page_writes: scope.transaction.page_writes.is_some(),
-            lock_position: scope
-                .context
-                .get_locks()
-                .get_position(scope.context.session),
+            lock_position,
             miss_count: 0,
             conflict_count: 0,
             is_constraint_check: false,
@@ -102,32 +99,22 @@ impl Attempts {
         }
     }
 
-    pub fn undo_writes(&self, scope: &mut TransactionScope<'_>) {
-        scope.transaction.truncate_buffer(self.buffer_length);
-        scope
-            .transaction
-            .channel_actions
-            .truncate(self.channel_action_count);
-        (scope.context.get_sequences()).roll_back_to(scope.context.session, self.sequence_position);
-        (scope.transaction.deferred_checks).roll_back_to(&self.deferred_position);
-    }
-
-    /// Undoes the last attempt. Unless that has failed, the next one can start afterwards.
-    pub async fn handle_attempt_failure(
+    /// Undoes the attempt that has ended with `failure`, without waiting. Its locks stay.
+    pub fn undo_attempt(
         &mut self,
         scope: &mut TransactionScope<'_>,
-        stop: AttemptFailure,
+        failure: &AttemptFailure,
     ) -> Result<(), SqlError> {
         let (context, task) = (scope.context, &scope.context.task);
-        self.undo_writes(scope);
+        self.checkpoint.roll_back(scope);
         self.declared_snapshot
-            .take_if(|_| !matches!(stop, AttemptFailure::Miss(_)));
+            .take_if(|_| !matches!(failure, AttemptFailure::Miss(_)));
         if scope.transaction.is_autocommit {
             scope.transaction.read_set = ReadSet::default();
             scope.transaction.read_tables = TableReads::default();
             scope.transaction.skipping_scans = None;
         }
-        if !matches!(stop, AttemptFailure::Error(_)) {
+        if !matches!(failure, AttemptFailure::Error(_)) {
             task.environment.state.set(self.state);
             undo_sequence_use(context, self.lock_position);
             task.environment.inputs.borrow_mut().rewind();
@@ -138,7 +125,18 @@ impl Attempts {
             task.check_interrupt()?;
             context.shared.restart_count.update(|count| count + 1);
         }
-        match stop {
+        Ok(())
+    }
+
+    /// Undoes the last attempt. Unless that has failed, the next one can start afterwards.
+    pub async fn handle_attempt_failure(
+        &mut self,
+        scope: &mut TransactionScope<'_>,
+        failure: AttemptFailure,
+    ) -> Result<(), SqlError> {
+        self.undo_attempt(scope, &failure)?;
+        let (context, task) = (scope.context, &scope.context.task);
+        match failure {
             AttemptFailure::Error(error) => Err(error),
             AttemptFailure::IndexChange(target) => {
                 Box::pin(self.index_preparation.prepare_change(scope, &target)).await
@@ -153,40 +151,20 @@ impl Attempts {
                 task.progress.record_page_wait(started_at);
                 Ok(())
             }
-            AttemptFailure::Restart(Restart::Wait(mut request)) => {
-                request.is_autocommit = scope.transaction.is_autocommit;
+            AttemptFailure::Restart(Restart::Wait(request)) => {
+                self.wait_for_lock(scope, request).await
+            }
+            AttemptFailure::Restart(Restart::ContinueWait {
+                request,
+                may_change_schema,
+            }) => {
+                self.drop_own_snapshot(scope);
+                if request.target != LockTarget::Database {
+                    return self.wait_for_lock(scope, request).await;
+                }
                 context.suspend_if_frozen()?;
-                // The holder could not commit otherwise.
-                let ends_page_writes =
-                    !self.had_page_writes && scope.transaction.page_writes.is_some();
-                if ends_page_writes {
-                    end_page_writes(scope, self.lock_position);
-                    self.drop_own_snapshot(scope);
-                }
                 scope.release_connection();
-                if request.target == LockTarget::Database {
-                    self.drop_own_snapshot(scope);
-                }
-                let get_lock_position = || context.get_locks().get_position(context.session);
-                let lock_position = get_lock_position();
-                match may_stall_writers(scope, &request) {
-                    true => Box::pin(wait_until_writers_stall(context, &request)).await?,
-                    false => context.waiter.wait_before_restart(task, &request).await?,
-                }
-                if get_lock_position() < lock_position {
-                    task.environment.record_lock_loss();
-                }
-                (context.waiter.has_awaited_page_write_lock).update(|it| it || ends_page_writes);
-                // A wait can end with only a parent of the lock, which the next attempt would release again.
-                while ends_page_writes
-                    && request.kind.is_required()
-                    && !context.get_locks().try_acquire(context.session, &request)
-                {
-                    context.waiter.wait_before_restart(task, &request).await?;
-                }
-                // The previous holder has probably changed the rows.
-                try_advance_reader(scope);
-                Ok(())
+                acquire_database(context, may_change_schema.then_some(OVERTAKE_DELAY)).await
             }
             AttemptFailure::Restart(Restart::Stale) => refresh_stale_snapshot(scope),
             AttemptFailure::Restart(Restart::StaleBesidePortals) => {
@@ -210,5 +188,45 @@ impl Attempts {
                 start_page_writes(scope, is_oversized).await
             }
         }
+    }
+
+    async fn wait_for_lock(
+        &self,
+        scope: &mut TransactionScope<'_>,
+        mut request: LockRequest,
+    ) -> Result<(), SqlError> {
+        let (context, task) = (scope.context, &scope.context.task);
+        request.is_autocommit = scope.transaction.is_autocommit;
+        context.suspend_if_frozen()?;
+        // The holder could not commit otherwise.
+        let ends_page_writes = !self.had_page_writes && scope.transaction.page_writes.is_some();
+        if ends_page_writes {
+            end_page_writes(scope, self.lock_position);
+            self.drop_own_snapshot(scope);
+        }
+        scope.release_connection();
+        if request.target == LockTarget::Database {
+            self.drop_own_snapshot(scope);
+        }
+        let get_lock_position = || context.get_locks().get_position(context.session);
+        let lock_position = get_lock_position();
+        match may_stall_writers(scope, &request) {
+            true => Box::pin(wait_until_writers_stall(context, &request)).await?,
+            false => context.waiter.wait_before_restart(task, &request).await?,
+        }
+        if get_lock_position() < lock_position {
+            task.environment.record_lock_loss();
+        }
+        (context.waiter.has_awaited_page_write_lock).update(|it| it || ends_page_writes);
+        // A wait can end with only a parent of the lock, which the next attempt would release again.
+        while ends_page_writes
+            && request.kind.is_required()
+            && !context.get_locks().try_acquire(context.session, &request)
+        {
+            context.waiter.wait_before_restart(task, &request).await?;
+        }
+        // The previous holder has probably changed the rows.
+        try_advance_reader(scope);
+        Ok(())
     }
 }

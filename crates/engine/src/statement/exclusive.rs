@@ -14,12 +14,12 @@ use tokio::time::timeout;
 
 use super::scope::{RequestContext, TransactionScope};
 use super::snapshots::advance_snapshot;
-use crate::connection::{Connection, Plan};
+use crate::connection::Connection;
 use crate::cursor::portal::finish_private_queries;
 use crate::transaction::{PageChanges, PageWrites};
 
 /// How long a schema change waits for the writers of all tables, before it waits only for those of its own.
-const OVERTAKE_DELAY: Duration = Duration::from_millis(250);
+pub const OVERTAKE_DELAY: Duration = Duration::from_millis(250);
 /// How long other writers wait for an exclusive transaction that itself waits for a holder of `ACCESS SHARE`.
 const MAX_WRITER_STALL: Duration = Duration::from_secs(1);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -67,11 +67,6 @@ pub async fn become_exclusive(
     }
     scope.release_connection();
     acquire_database(context, overtake_delay).await
-}
-
-/// Returns whether `mode` makes a write with `plan` exclusive. An autocommit one needs that only for the order of its ids.
-pub fn locks_database(mode: ConcurrencyControl, is_autocommit: bool, plan: &Plan) -> bool {
-    mode == ConcurrencyControl::Lock && (!is_autocommit || plan.may_generate_ids())
 }
 
 pub fn holds_advisory_lock(context: &RequestContext<'_>) -> bool {

@@ -1,6 +1,6 @@
-//! Runs one statement in a transaction.
+//! The stages that [`execution`](crate::execution) runs for one statement, and what they share.
 //!
-//! - `execution` runs it. `write`, `advisory`, `table_locks` and `read_locks` are parts of that.
+//! - `preparation`, `admission` and `outcome` precede and follow each run. `advisory`, `table_locks` and `read_locks` take its locks.
 //! - `nested` runs the statements inside one: those of routines, triggers and writes in `WITH`.
 //! - `observation` finds the commits that a reply reveals.
 //! - `sequences` gives a statement their values, and `high_water_marks` logs those that no commit has stored.
@@ -10,20 +10,24 @@
 //! - `placement` chooses between the writer's thread and a worker for a query, and `run_queue` limits how many long statements run.
 //! - `scope` gives a transaction a connection, and `output` collects what the client gets.
 
+pub mod admission;
 pub mod advisory;
 pub mod attempts;
+pub mod change_counts;
 pub mod exclusive;
-pub mod execution;
 pub mod high_water_marks;
 pub mod latest_snapshot_retry;
 pub mod nested;
 pub mod observation;
+pub mod outcome;
 pub mod output;
 pub mod placement;
+pub mod preparation;
 pub mod read_locks;
-mod run_queue;
+pub mod run_queue;
 pub mod scope;
 pub mod sequences;
 pub mod snapshots;
 pub mod table_locks;
-pub mod write;
+#[cfg(test)]
+mod tests;

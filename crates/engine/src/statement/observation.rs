@@ -8,7 +8,7 @@ use tenure_protocol::Lsn;
 use tenure_protocol::statement::{SnapshotId, Step, TransactionMode};
 
 use super::scope::{RequestContext, TransactionScope};
-use crate::connection::Plan;
+use crate::connection::ResultDependency;
 use crate::state::Session;
 use crate::task::StatementObservation;
 use crate::transaction::{AccessOptions, AccessOutcome};
@@ -16,14 +16,12 @@ use crate::transaction::{AccessOptions, AccessOutcome};
 /// Follows the last attempt of a statement.
 pub fn observe_statement(
     scope: &TransactionScope<'_>,
-    plan: &Plan,
+    dependency: ResultDependency,
     options: &AccessOptions,
     outcome: &AccessOutcome,
 ) {
     let context = scope.context;
-    if !plan.is_plain_statement()
-        || plan.effects.reads_pragma_table
-        || plan.effects.reads_sequence_table
+    if dependency == ResultDependency::Unknown
         || scope.transaction.is_autocommit && !options.is_query
     {
         return;
@@ -34,8 +32,7 @@ pub fn observe_statement(
     };
     let observation = StatementObservation {
         lsn: (options.durable_lsn.filter(is_unchanged_since)).unwrap_or(options.snapshot_lsn),
-        may_show_sequence_value: !plan.columns.is_empty()
-            && (plan.effects.reads_rowid || context.has_started_locking()),
+        may_show_sequence_value: matches!(dependency, ResultDependency::Columns { reads_rowid } if reads_rowid || context.has_started_locking()),
     };
     context.task.progress.observation.set(Some(observation));
 }

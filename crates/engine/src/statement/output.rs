@@ -9,6 +9,15 @@ use tenure_runtime::task::{Interrupt, create_suspension_error};
 use crate::OutputSink;
 use crate::connection::Plan;
 use crate::task::Task;
+use crate::transaction::Portal;
+
+/// A statement whose first rows can be sent.
+pub struct StartedStatement {
+    /// Present if the client has not been told the result's columns.
+    pub description: Option<Output>,
+    /// An error is that of `OR FAIL` or `RAISE(FAIL)`, which keep the statement's earlier writes.
+    pub portal: Result<Portal, SqlError>,
+}
 
 /// Outputs are sent as a partial once they pass this size.
 const PARTIAL_SIZE: usize = 256 << 10;

@@ -3,12 +3,11 @@
 use tenure_protocol::statement::Execution;
 use tenure_protocol::{ConcurrencyControl, SqlError};
 use tenure_sql::CopyRow;
-use tenure_sql::LockingClause;
 use tenure_transaction::ReadSet;
 
 use super::scope::TransactionScope;
 use super::snapshots::are_reads_current;
-use crate::connection::{Plan, RunningPlan};
+use crate::connection::{RunningPlan, StatementKind};
 use crate::cursor::snapshots::may_advance_portals;
 use crate::locks::{ReadContext, ReadLockOutcome, ReadingStatement};
 use crate::task::Task;
@@ -18,35 +17,6 @@ use crate::transaction::Restart;
 const MAX_EXAMINED_WRITE_COUNT: usize = 64;
 /// How many bytes of a portal's further rows are locked when it is opened.
 const READ_AHEAD_SIZE: usize = 1 << 20;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum StatementKind {
-    PlainQuery,
-    /// Its reads are locked under `optimistic` too.
-    LockingClause {
-        is_for_update: bool,
-    },
-    Write,
-}
-
-impl StatementKind {
-    pub fn classify(plan: &Plan) -> Self {
-        match plan.is_read_only {
-            _ if (plan.translation.locks.clauses.iter()).any(LockingClause::has_lock) => {
-                Self::LockingClause {
-                    is_for_update: plan
-                        .translation
-                        .locks
-                        .clauses
-                        .iter()
-                        .all(LockingClause::waits_to_update),
-                }
-            }
-            true => Self::PlainQuery,
-            false => Self::Write,
-        }
-    }
-}
 
 /// Follows an attempt that made `reads`, before any of its output leaves.
 pub fn lock_attempt_reads(

@@ -7,8 +7,8 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::Execution;
 use tenure_runtime::run_queue::RunTicket;
 
-use super::execution::prepare_execution;
 use super::placement::{QueryThread, choose_thread};
+use super::preparation::prepare_execution;
 use super::scope::TransactionScope;
 use crate::connection::Plan;
 use crate::task::Task;

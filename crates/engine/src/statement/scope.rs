@@ -9,19 +9,19 @@ use tenure_pages::Snapshot;
 use tenure_protocol::statement::Step;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
 use tenure_runtime::memory;
-use tenure_runtime::task::{Interrupt, is_stop_error};
-use tenure_transaction::SkippingScans;
+use tenure_runtime::task::Interrupt;
+use tenure_transaction::{ChannelActions, LockPosition, LockTarget, SkippingScans, WriteBuffer};
 
 use crate::connection::Connection;
 use crate::foreign_keys::DeferredChecks;
 use crate::locks::{AdvisoryLocks, LockWaiter, Locks, WriteGuard};
 use crate::sequences::{SequencePosition, Sequences};
-use crate::sqlite::SCHEMA_TREE;
+use crate::sqlite::{PageLogPosition, SCHEMA_TREE};
 use crate::state::DatabaseState;
 use crate::task::Task;
 use crate::transaction::{
     AccessOptions, AccessOutcome, Portal, Restart, SkippingState, StatementAccess, Transaction,
-    WriteTarget,
+    UndoLogs, UnfetchedWrites, WriteTarget,
 };
 
 /// The limit on a write buffer while its database or node is short of memory.
@@ -73,6 +73,32 @@ impl<'a> RequestContext<'a> {
     /// Returns whether the transaction has started to write or to lock rows.
     pub fn has_started_locking(&self) -> bool {
         self.get_locks().holds_database_lock(self.session, false)
+    }
+
+    /// Like [`Self::has_started_locking`], without the locks after `position`.
+    pub fn had_started_locking_at(&self, position: LockPosition) -> bool {
+        // Only a resumed step starts with locks of its own.
+        let is_own_lock = || {
+            let table = self.get_locks().get_table();
+            let count_database_locks = |position| {
+                (table.iter_locks_after(self.session, position))
+                    .filter(|(target, _)| **target == LockTarget::Database)
+                    .count()
+            };
+            count_database_locks(position) == count_database_locks(LockPosition::default())
+        };
+        self.has_started_locking() && !(self.waiter.is_resumed() && is_own_lock())
+    }
+
+    /// Returns the position of the locks before the statement that is about to start. If a freeze has suspended its step,
+    /// it already has some.
+    pub fn get_statement_lock_position(&self) -> LockPosition {
+        let table = self.get_locks().get_table();
+        // An earlier statement of a `COMMIT` must keep the locks of its writes.
+        match self.task.progress.is_writing.get() {
+            true => table.get_position(self.session),
+            false => table.get_statement_position(self.session),
+        }
     }
 
     pub fn reserve_rows(&self, rows: Vec<u8>) -> Bytes {
@@ -228,17 +254,6 @@ impl TransactionScope<'_> {
         max_size.saturating_sub(self.transaction.get_unsent_size())
     }
 
-    /// The position stays valid until the next call, or for as long as a savepoint has it.
-    pub fn save_sequence_position(&self) -> SequencePosition {
-        let last_savepoint = self
-            .transaction
-            .savepoints
-            .last()
-            .map(|it| it.sequence_position);
-        (self.context.get_sequences())
-            .save_position(self.context.session, last_savepoint.unwrap_or_default())
-    }
-
     /// Makes the step's error end the whole transaction.
     pub fn forbid_recovery(&mut self) {
         self.transaction.savepoints.clear();
@@ -294,43 +309,6 @@ impl TransactionScope<'_> {
         }
     }
 
-    /// Even an error shows data, unless it is an interrupt, a restart or that of a lock.
-    pub fn shows_data<T>(&self, result: &Result<T, SqlError>) -> bool {
-        result.as_ref().err().is_none_or(|error| {
-            let is_lock_error = [SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED]
-                .contains(&error.state)
-                && !error.has_explicit_program_origin();
-            !is_stop_error(error) && !is_lock_error && self.context.task.check_interrupt().is_ok()
-        })
-    }
-
-    /// Keeps what the last attempt of a statement has read and written.
-    pub fn record_outcome<T>(&mut self, mut outcome: AccessOutcome, result: &Result<T, SqlError>) {
-        if self.shows_data(result) {
-            self.record_skipping_scans(&mut outcome, None);
-            self.transaction.read_set.append(outcome.reads);
-            self.transaction.read_tables.append(outcome.read_tables);
-            if let Some(state) = &mut self.transaction.skipping_scans {
-                state.scans.add_check_reads(&outcome.check_reads);
-            }
-            if !self.transaction.savepoints.is_empty() {
-                self.transaction.check_reads.extend(outcome.check_reads);
-            }
-        }
-        if let Some(page_writes) = &mut self.transaction.page_writes {
-            page_writes
-                .changes
-                .written_trees
-                .extend(outcome.written_trees);
-            if result.is_ok() {
-                page_writes.changes.removals.append(outcome.page_removals);
-                if self.transaction.portals.iter().any(Portal::locks_rows) {
-                    self.transaction.page_rows.append(outcome.page_rows);
-                }
-            }
-        }
-    }
-
     /// Precedes a serializable query with `SKIP LOCKED`.
     pub fn start_skipping_scans(&mut self) -> &mut SkippingState {
         let (version, context) = (self.get_snapshot().get_version(), self.context);
@@ -366,7 +344,11 @@ impl TransactionScope<'_> {
     }
 
     /// `portal_lsn` is the snapshot of a portal whose query has continued.
-    fn record_skipping_scans(&mut self, outcome: &mut AccessOutcome, portal_lsn: Option<Lsn>) {
+    pub(super) fn record_skipping_scans(
+        &mut self,
+        outcome: &mut AccessOutcome,
+        portal_lsn: Option<Lsn>,
+    ) {
         if outcome.skipping_scans.is_empty() {
             return;
         }
@@ -421,22 +403,87 @@ impl TransactionScope<'_> {
         if let Some(actions) = channel_actions.take() {
             transaction.channel_actions = actions;
         }
-        let mut outcome;
-        (transaction.buffer, outcome) = access.finish();
-        if let Some(page_writes) = &mut transaction.page_writes {
+        let (buffer, mut outcome) = access.finish();
+        self.end_access(options, buffer, &mut outcome, result.as_ref().err());
+        (result, outcome)
+    }
+
+    /// Returns `buffer` to the transaction, after [`StatementAccess::finish`]. `error` has ended that access.
+    pub fn end_access(
+        &mut self,
+        options: AccessOptions,
+        buffer: WriteBuffer,
+        outcome: &mut AccessOutcome,
+        error: Option<&SqlError>,
+    ) {
+        self.transaction.buffer = buffer;
+        if let Some(page_writes) = &mut self.transaction.page_writes {
             (page_writes.changes.original_lsn).take_if(|_| outcome.has_read_newer_page);
         }
         if !options.can_restart {
-            self.record_skipping_scans(&mut outcome, Some(options.snapshot_lsn));
+            self.record_skipping_scans(outcome, Some(options.snapshot_lsn));
         }
         // The child may have left its parent.
         if outcome.has_found_outdated_row
-            && (result.as_ref()).is_err_and(|error| error.state == SqlState::FOREIGN_KEY_VIOLATION)
+            && error.is_some_and(|error| error.state == SqlState::FOREIGN_KEY_VIOLATION)
         {
             outcome.restart.get_or_insert(Restart::RunAtHead {
                 is_constraint_check: true,
             });
         }
-        (result, outcome)
+    }
+}
+
+impl UndoLogs for TransactionScope<'_> {
+    fn get_buffer_length(&self) -> usize {
+        self.transaction.buffer.len()
+    }
+
+    fn truncate_buffer(&mut self, length: usize) {
+        self.transaction.truncate_buffer(length);
+    }
+
+    fn with_channel_actions<T>(
+        &mut self,
+        action: impl FnOnce(&mut ChannelActions) -> T,
+    ) -> Option<T> {
+        Some(action(&mut self.transaction.channel_actions))
+    }
+
+    fn with_deferred_checks<T>(
+        &mut self,
+        action: impl FnOnce(&mut DeferredChecks) -> T,
+    ) -> Option<T> {
+        Some(action(&mut self.transaction.deferred_checks))
+    }
+
+    fn save_sequence_position(&self) -> SequencePosition {
+        // The position stays valid until the next call, or for as long as a savepoint has it.
+        let last_position =
+            (self.transaction.savepoints.last()).map(|it| it.checkpoint.get_sequence_position());
+        (self.context.get_sequences())
+            .save_position(self.context.session, last_position.unwrap_or_default())
+    }
+
+    fn roll_back_sequences(&mut self, position: SequencePosition) {
+        (self.context.get_sequences()).roll_back_to(self.context.session, position);
+    }
+
+    fn get_page_log_position(&self) -> PageLogPosition {
+        PageLogPosition {
+            removal_count: self.transaction.get_page_removals().len(),
+            row_count: self.transaction.page_rows.get_position(),
+        }
+    }
+
+    fn truncate_page_logs(&mut self, position: PageLogPosition) {
+        self.transaction.page_rows.truncate(position.row_count);
+        if let Some(page_writes) = &mut self.transaction.page_writes {
+            (page_writes.changes.removals).truncate(position.removal_count);
+        }
+    }
+
+    fn get_unfetched_writes(&mut self) -> &mut UnfetchedWrites {
+        &mut self.transaction.unfetched_writes
     }
 }

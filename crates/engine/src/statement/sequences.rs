@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tenure_protocol::statement::SessionState;
-use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
+use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError, SqlState};
 use tenure_runtime::task::is_suspension_error;
 use tenure_sql::schema::Namespace;
 use tenure_sql::sequence_calls::COUNTER_CONVERSION_PREFIX;
@@ -23,6 +23,18 @@ pub fn enable_sequences(task: &Task, session: SessionId, snapshot_lsn: Lsn) {
     statement
         .get_or_insert_with(|| StatementSequences::new(session))
         .snapshot_lsn = snapshot_lsn;
+}
+
+/// Precedes the first attempt of a statement. If it resumes a suspended step, it gets that step's values.
+pub fn resume_sequence_use(context: &RequestContext<'_>) {
+    if context.waiter.is_resumed()
+        && let Some(values) = context
+            .get_sequences()
+            .take_suspended_values(context.session)
+    {
+        let statement = StatementSequences::resume(context.session, values);
+        context.task.environment.sequences.replace(Some(statement));
+    }
 }
 
 /// Follows an attempt that must run again. The statement's locks start at `first_position`.
@@ -245,12 +257,21 @@ pub async fn finish_sequence_use<T>(
         // Even an error may show a value.
         task.progress.has_irreversible_effect.set(true);
         log_result = log_statement_marks(scope).await;
+    } else if is_suspended {
+        let position = (context.get_locks().get_table()).get_statement_position(context.session);
+        undo_sequence_use(context, position);
     }
     let Some(statement) = task.environment.sequences.take() else {
         return result;
     };
     if is_suspended {
-        statement.release_values(&mut context.get_sequences());
+        let mut sequences = context.get_sequences();
+        // Ids that are taken under the lock on the database must commit in order.
+        if let Some(values) = statement.release_values(&mut sequences)
+            && scope.transaction.mode != ConcurrencyControl::Lock
+        {
+            sequences.keep_suspended_values(context.session, values);
+        }
         return result;
     } else if let Err(error) = log_result {
         return result.and(Err(error));

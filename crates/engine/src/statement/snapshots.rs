@@ -140,3 +140,22 @@ pub fn refresh_stale_snapshot(scope: &mut TransactionScope<'_>) -> Result<(), Sq
     }
     Err(create_update_conflict_error())
 }
+
+/// Returns whether a transaction without changes has results that no single LSN of the serial order gives.
+pub fn has_inconsistent_reads(scope: &TransactionScope<'_>) -> bool {
+    let (transaction, commits) = (
+        &*scope.transaction,
+        scope.context.get_locks().commits.borrow(),
+    );
+    let (reads, Some(snapshot_lsn)) = (&transaction.read_set, transaction.get_serializable_lsn())
+    else {
+        return false;
+    };
+    let serial_lsn = (transaction.find_serial_lsn(&commits)).filter(|lsn| *lsn < snapshot_lsn);
+    let lsn = serial_lsn.unwrap_or(snapshot_lsn);
+    serial_lsn.is_some_and(|lsn| commits.has_changed(reads, lsn))
+        || (commits.iter_commits_reordered_before(lsn))
+            .any(|writes| writes.iter().any(|write| reads.is_affected_by(write)))
+        || (transaction.get_skipping_scans())
+            .is_some_and(|scans| scans.has_missed_earlier_commit(&commits, lsn))
+}

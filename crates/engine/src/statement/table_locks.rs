@@ -59,12 +59,19 @@ pub async fn lock_tables(
         .await?
 }
 
-/// Locks the tables of the locking clauses of `plan`, which may find no row. Returns the first request that must wait.
-pub fn lock_clause_tables(
+/// Takes `mode` on each of `tables`. Returns the first request that must wait.
+pub fn try_lock_tables(
     context: &RequestContext<'_>,
-    handle: &Handle,
-    plan: &Plan,
+    tables: impl IntoIterator<Item = TreeId>,
+    mode: TableMode,
 ) -> Option<LockRequest> {
+    (tables.into_iter())
+        .map(|tree| LockRequest::for_table(tree, mode))
+        .find(|request| !context.get_locks().try_acquire(context.session, request))
+}
+
+/// Iterates over the tables of the locking clauses of `plan`, which need a lock even if a clause finds no row.
+pub fn iter_clause_tables(handle: &Handle, plan: &Plan) -> impl Iterator<Item = TreeId> {
     (plan
         .steps
         .iter()
@@ -72,36 +79,40 @@ pub fn lock_clause_tables(
         .chain([&plan.translation]))
     .flat_map(|it| it.locks.clauses.iter().flat_map(|clause| &clause.tables))
     .filter_map(|table| table.lock.and_then(|_| handle.find_table_tree(&table.name)))
-    .map(|tree| LockRequest::for_table(tree, TableMode::RowShare))
-    .find(|request| !context.get_locks().try_acquire(context.session, request))
 }
 
-/// Precedes a write of a transaction that is not exclusive yet. Locks the tables that it will alter later in this request,
-/// if others hold `ACCESS SHARE` on them, since that wait would then delay all writers. Returns the first request that must wait.
-pub fn lock_later_altered_tables(scope: &mut TransactionScope<'_>) -> Option<LockRequest> {
-    let (locks, session) = (scope.context.get_locks(), scope.context.session);
-    if scope.transaction.is_autocommit || locks.holds_database_lock(session, true) {
-        return None;
-    }
-    let is_shared = |request: &LockRequest| {
-        let table = locks.get_table();
+/// Returns the tables that `steps` alter before their first commit.
+pub fn list_altered_tables(handle: &Handle, steps: &[Step]) -> Vec<TreeId> {
+    (steps
+        .iter()
+        .take_while(|step| !matches!(step, Step::Commit)))
+    .filter_map(|step| match step {
+        Step::Execute(it) => list_altered_names(str::from_utf8(&it.sql).ok()?, &it.settings),
+        _ => None,
+    })
+    .filter_map(|names| {
+        let table = names.iter().find_map(|name| handle.find_table_tree(name));
+        table.or_else(|| names.first().map(|name| compute_view_lock_id(name)))
+    })
+    .collect()
+}
+
+/// Precedes a write of a transaction that is not exclusive yet. Locks those of `altered_tables` on which others hold
+/// `ACCESS SHARE`, since a later wait for them would delay all writers. Returns the first request that must wait.
+pub fn lock_shared_tables(
+    context: &RequestContext<'_>,
+    altered_tables: &[TreeId],
+) -> Option<LockRequest> {
+    let is_shared = |tree: &TreeId| {
+        let table = context.get_locks().get_table();
+        let request = LockRequest::for_table(*tree, TableMode::AccessExclusive);
         (table
-            .list_conflicting_sessions(session, request)
+            .list_conflicting_sessions(context.session, &request)
             .into_iter())
         .any(|it| table.holds_lock(it, &request.target, LockMode::Table(TableMode::AccessShare)))
     };
-    let (steps, handle) = (scope.later_steps.iter(), &scope.get_connection().handle);
-    (steps.take_while(|step| !matches!(step, Step::Commit)))
-        .filter_map(|step| match step {
-            Step::Execute(it) => list_altered_names(str::from_utf8(&it.sql).ok()?, &it.settings),
-            _ => None,
-        })
-        .filter_map(|names| {
-            let table = names.iter().find_map(|name| handle.find_table_tree(name));
-            table.or_else(|| names.first().map(|name| compute_view_lock_id(name)))
-        })
-        .map(|tree| LockRequest::for_table(tree, TableMode::AccessExclusive))
-        .find(|request| is_shared(request) && !locks.try_acquire(session, request))
+    let tables = altered_tables.iter().copied().filter(is_shared);
+    try_lock_tables(context, tables, TableMode::AccessExclusive)
 }
 
 fn find_lock_id(handle: &Handle, relation_name: &str) -> TreeId {
@@ -114,10 +125,9 @@ pub fn lock_truncated_tables(
     handle: &Handle,
     translation: &Translation,
 ) -> Option<LockRequest> {
-    (translation.iter_truncated_tables())
-        .filter_map(|name| handle.find_table_tree(&name))
-        .map(|tree| LockRequest::for_table(tree, TableMode::AccessExclusive))
-        .find(|request| !context.get_locks().try_acquire(context.session, request))
+    let tables =
+        (translation.iter_truncated_tables()).filter_map(|name| handle.find_table_tree(&name));
+    try_lock_tables(context, tables, TableMode::AccessExclusive)
 }
 
 /// Follows a statement that has written pages and is no plain row change. Returns the first request that must wait.

@@ -42,6 +42,11 @@ pub enum Restart {
     },
     /// It already has what it lacked.
     Repeat,
+    /// A freeze has suspended it in the queue of `request`, which excludes all writers of a table or of the database.
+    ContinueWait {
+        request: LockRequest,
+        may_change_schema: bool,
+    },
     /// It needs the exclusive lock on the database.
     Exclusive,
     /// It must write pages, because its buffer is full or else cannot hold its kind of change.

@@ -4,12 +4,14 @@
 //! database's lock table, under its session's id.
 
 mod access;
+mod checkpoint;
 mod errors;
 mod own_writes;
 mod page_removals;
 mod page_row_log;
 mod page_writes;
 mod portal;
+mod savepoint;
 mod statement_scans;
 mod table_reads;
 mod unfetched_writes;
@@ -17,19 +19,19 @@ mod unfetched_writes;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use tenure_pages::Snapshot;
 use tenure_protocol::statement::{CursorId, StateId};
-use tenure_protocol::version::FieldSince;
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn};
+use tenure_runtime::memory::{MemoryAccount, Reservation, free_memory};
 use tenure_transaction::{
-    ChannelActions, CommitIndex, CommitReads, LockPosition, Read, ReadSet, RemovedRow,
-    SkippingScans, WriteBuffer,
+    ChannelActions, CommitIndex, CommitReads, Read, ReadSet, RemovedRow, SkippingScans, WriteBuffer,
 };
 
 pub use self::access::{
     AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_clause_mode,
     get_write_mode,
 };
+pub use self::checkpoint::{Checkpoint, UndoLogs};
 pub use self::errors::{create_conflict_error, create_update_conflict_error};
 pub use self::page_removals::PageRemovals;
 pub use self::page_row_log::PageRowLog;
@@ -38,39 +40,12 @@ pub use self::portal::{
     BufferedLocks, LocalStream, PendingRows, Portal, PortalQuery, QueryDefinition, RowLocks,
     RowOrigin, Stream,
 };
+pub use self::savepoint::Savepoint;
 pub use self::statement_scans::StatementScans;
 pub use self::table_reads::TableReads;
 pub use self::unfetched_writes::{UnfetchedWrites, WriteTracker};
-use tenure_pages::Snapshot;
-use tenure_runtime::memory::{MemoryAccount, Reservation, free_memory};
-
-use crate::foreign_keys::{DeferredChecks, DeferredPosition};
+use crate::foreign_keys::DeferredChecks;
 use crate::locks::{Locks, RecordingGuard};
-use crate::sequences::SequencePosition;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Savepoint {
-    pub name: String,
-    pub buffer_length: usize,
-    pub channel_action_count: usize,
-    pub lock_position: LockPosition,
-    pub deferred_position: DeferredPosition,
-    pub sequence_position: SequencePosition,
-    /// Present if the transaction was writing pages.
-    pub page_position: Option<tenure_pages::UndoPosition>,
-    pub page_removal_count: usize,
-    /// A handoff empties [`Transaction::page_rows`].
-    #[serde(skip)]
-    pub page_row_position: usize,
-    /// Before that version, a handoff empties [`Transaction::check_reads`].
-    #[serde(with = "FieldSince::<6>")]
-    pub check_read_count: usize,
-    /// A handoff is postponed unless this is empty.
-    #[serde(skip)]
-    pub unfetched_writes: UnfetchedWrites,
-    /// A statement has written between this savepoint and the next.
-    pub has_later_write: bool,
-}
 
 /// What a serializable transaction keeps from its first query with `SKIP LOCKED` on.
 pub struct SkippingState {
@@ -226,7 +201,7 @@ impl Transaction {
     /// Returns whether a portal depends on state that no handoff transfers.
     pub fn has_immovable_portal(&self) -> bool {
         let has_unfetched_writes = !self.unfetched_writes.is_empty()
-            || (self.savepoints.iter()).any(|it| !it.unfetched_writes.is_empty());
+            || (self.savepoints.iter()).any(|it| !it.checkpoint.unfetched_writes.is_empty());
         has_unfetched_writes
             || self.portals.iter().any(|portal| {
                 let has_page_rows = |query: &PortalQuery| {

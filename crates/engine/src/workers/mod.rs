@@ -28,3 +28,5 @@ pub use self::dispatcher::{Dispatcher, InterruptLog, receive_reply};
 pub use self::messages::{BatchJob, BatchedReads, Job, Part, PartOptions};
 pub use self::pool::{ExecutorConfig, Worker, WorkerConfig, WorkerPool};
 pub use self::query::WorkerQuery;
+#[cfg(test)]
+pub use self::read_only::NoStorage;

@@ -80,6 +80,7 @@ mod ranking;
 mod reopened_cursors;
 mod replaced_functions;
 mod restrictions;
+mod resumed_steps;
 mod routine_cursors;
 mod routine_snapshots;
 mod routines;

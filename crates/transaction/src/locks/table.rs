@@ -213,6 +213,12 @@ impl LockTable {
         )
     }
 
+    /// Returns the position at the last [`Self::finish_statement`]. The later locks may be from before a handoff.
+    pub fn get_statement_position(&self, session: SessionId) -> LockPosition {
+        let owner = self.owners.get(&session);
+        LockPosition(owner.map_or(0, |it| it.statement_start.min(it.acquisitions.len())))
+    }
+
     /// Releases what the transaction has locked since `position`, except an exclusive lock on the
     /// database, under which it may have written pages.
     pub fn release_after(&mut self, session: SessionId, position: LockPosition) {

@@ -50,6 +50,11 @@ impl LockTable {
         }
     }
 
+    /// Returns the request with which `session` is in a queue.
+    pub fn find_awaited_request(&self, session: SessionId) -> Option<&LockRequest> {
+        Some(&self.owners.get(&session)?.wait.as_ref()?.request)
+    }
+
     /// Precedes another attempt of a statement that is still in a queue, and protects that attempt's locks.
     pub fn resume_statement(&mut self, session: SessionId) {
         if let Some(wait) = self

@@ -1,25 +1,25 @@
 //! What a nested statement needs before it runs.
 
-use tenure_protocol::ConcurrencyControl;
-use tenure_protocol::{Lsn, SqlError};
+use tenure_protocol::{ConcurrencyControl, Lsn, SqlError};
 use tenure_runtime::task::create_stop_error;
 use tenure_sql::routines::create_unsupported_error;
 use tenure_sql::schema::Namespace;
 use tenure_sql::{AdvisoryAction, AdvisoryCall};
-use tenure_transaction::{LockKind, LockPosition, LockRequest};
+use tenure_transaction::{LockKind, LockMode, LockPosition, LockRequest, TableMode};
 
 use super::{NestedRunner, Result};
 use crate::connection::Plan;
 use crate::locks::AdvisoryLock;
+use crate::statement::admission::try_lock_statement;
 use crate::statement::advisory::apply_call;
 use crate::statement::attempts::{AttemptFailure, Attempts};
 use crate::statement::exclusive::{
-    create_read_only_error, discard_overtaken_values, holds_advisory_lock, locks_database,
+    create_read_only_error, discard_overtaken_values, holds_advisory_lock,
     release_database_before_wait,
 };
 use crate::statement::scope::TransactionScope;
 use crate::statement::table_locks::{
-    acquire_table_locks, lock_clause_tables, lock_truncated_tables,
+    acquire_table_locks, iter_clause_tables, lock_truncated_tables, try_lock_tables,
 };
 use crate::transaction::Restart;
 
@@ -63,7 +63,7 @@ impl WritePermission {
 
 impl Prerequisite {
     /// Follows the end of the attempt.
-    pub async fn into_stop(
+    pub async fn into_failure(
         self,
         scope: &mut TransactionScope<'_>,
         attempts: &Attempts,
@@ -73,7 +73,7 @@ impl Prerequisite {
             Self::Failure(error) => return AttemptFailure::Error(error),
             Self::AdvisoryLock(call, key) => (call, key),
         };
-        attempts.undo_writes(scope);
+        attempts.checkpoint.roll_back(scope);
         if matches!(call.action, AdvisoryAction::Lock { waits: true, .. }) {
             let request = AdvisoryLock::from_call(call, key).to_request(LockKind::Transaction);
             // This wait gives up the statement's page writes, and a deadlock can end it with a restart.
@@ -114,8 +114,8 @@ impl NestedRunner<'_> {
 
     pub(super) fn admit_statement(&mut self, plan: &Plan) -> Result<()> {
         let (context, translation) = (self.context, &plan.translation);
-        let is_write =
-            plan.needs_write_lock || translation.is_definition || plan.effects.changes_sequence;
+        let descriptor = plan.get_descriptor();
+        let is_write = descriptor.is_write;
         let is_query = !plan.needs_write_lock
             && !translation.is_definition
             && plan.is_read_only
@@ -140,43 +140,10 @@ impl NestedRunner<'_> {
         {
             return Err(self.stop_for(Prerequisite::Restart(Restart::Repeat)));
         }
-        let is_exclusive = locks_database(permission.mode, permission.is_autocommit, plan)
-            || translation.locks.locks_database;
-        if plan.needs_write_lock
-            && !context
-                .get_locks()
-                .holds_database_lock(context.session, is_exclusive)
-        {
-            let request = LockRequest::for_database(is_exclusive);
-            if is_exclusive && permission.mode == ConcurrencyControl::Lock {
-                // The routine may have called `nextval` before its first write.
-                discard_overtaken_values(context);
-            }
-            // `Restart::Exclusive` would release the advisory lock, and so invert the order of the two.
-            if is_exclusive
-                && permission.mode == ConcurrencyControl::Lock
-                && holds_advisory_lock(context)
-                && !context.get_locks().try_acquire(context.session, &request)
-            {
-                return Err(self.stop_for(Prerequisite::Restart(Restart::Wait(request))));
-            }
-            // The holder of the whole database checks no row, so it must start at the head.
-            if is_exclusive || !context.get_locks().try_acquire(context.session, &request) {
-                return Err(self.stop_for(Prerequisite::Restart(if is_exclusive {
-                    Restart::Exclusive
-                } else {
-                    Restart::Wait(request)
-                })));
-            }
-        }
-        let handle = &self.connection.handle;
-        // A `TRUNCATE` of one statement runs like a `DELETE`.
-        let lock_truncated = || match plan.is_script() {
-            true => None,
-            false => lock_truncated_tables(context, handle, translation),
-        };
-        if let Some(request) = lock_clause_tables(context, handle, plan).or_else(lock_truncated) {
-            return Err(self.stop_for(Prerequisite::Restart(Restart::Wait(request))));
+        let database_request =
+            descriptor.find_database_request(permission.mode, permission.is_autocommit);
+        if let Some(restart) = self.lock_statement(plan, database_request, permission.mode) {
+            return Err(self.stop_for(Prerequisite::Restart(restart)));
         }
         match translation
             .locks
@@ -198,6 +165,45 @@ impl NestedRunner<'_> {
         writes
             .flat_map(|it| &it.written_table)
             .try_for_each(|table| self.check_callers(table))
+    }
+
+    /// Returns how the outermost statement must restart, unless `plan` has its locks.
+    fn lock_statement(
+        &self,
+        plan: &Plan,
+        database_request: Option<LockRequest>,
+        mode: ConcurrencyControl,
+    ) -> Option<Restart> {
+        let (context, handle) = (self.context, &self.connection.handle);
+        let locks = context.get_locks();
+        let is_exclusive =
+            (database_request.as_ref()).is_some_and(|it| it.mode == LockMode::Exclusive);
+        let clause_tables = iter_clause_tables(handle, plan);
+        let awaited_request = match database_request
+            .filter(|_| !locks.holds_database_lock(context.session, is_exclusive))
+        {
+            Some(request) if is_exclusive => {
+                if mode == ConcurrencyControl::Lock {
+                    // The routine may have called `nextval` before its first write.
+                    discard_overtaken_values(context);
+                    // `Restart::Exclusive` would release the advisory lock, and so invert the order of the two.
+                    if holds_advisory_lock(context) && !locks.try_acquire(context.session, &request)
+                    {
+                        return Some(Restart::Wait(request));
+                    }
+                }
+                // The holder of the whole database checks no row, so it must start at the head.
+                return Some(Restart::Exclusive);
+            }
+            Some(request) => try_lock_statement(context, request, clause_tables),
+            None => try_lock_tables(context, clause_tables, TableMode::RowShare),
+        };
+        // A `TRUNCATE` of one statement runs like a `DELETE`.
+        let lock_truncated = || match plan.is_script() {
+            true => None,
+            false => lock_truncated_tables(context, handle, &plan.translation),
+        };
+        awaited_request.or_else(lock_truncated).map(Restart::Wait)
     }
 
     /// Fails if a statement that is waiting for a function's result cannot tolerate a write to `table`.

@@ -2,46 +2,43 @@
 
 use tenure_plpgsql::Host;
 use tenure_protocol::{ErrorOrigin, SqlError};
+use tenure_transaction::ChannelActions;
 
 use super::{NestedRunner, Result};
-use crate::foreign_keys::DeferredPosition;
+use crate::foreign_keys::DeferredChecks;
 use crate::sequences::SequencePosition;
 use crate::sqlite::{PageLogPosition, RawSubtransaction};
-use crate::transaction::UnfetchedWrites;
+use crate::transaction::{Checkpoint, UndoLogs, UnfetchedWrites};
 
 pub struct Subtransaction {
     had_sqlite_transaction: bool,
     /// `None` if the block cannot write.
-    positions: Option<Positions>,
+    start: Option<BlockStart>,
 }
 
-/// Where each kind of effect stood at the start of the block.
-struct Positions {
-    /// Has the positions in the buffer and in the pages.
+/// The state at the start of an exception block.
+struct BlockStart {
+    /// Undoes SQLite's pages.
     raw: RawSubtransaction,
-    deferred_position: Option<DeferredPosition>,
-    sequence_position: SequencePosition,
-    channel_action_count: usize,
-    page_log_position: PageLogPosition,
+    checkpoint: Checkpoint,
     schema_version: u64,
     write_count: u64,
-    unfetched_writes: UnfetchedWrites,
 }
 
 impl Subtransaction {
-    pub(super) fn begin(runner: &NestedRunner<'_>) -> Result<Self> {
+    pub(super) fn begin(runner: &mut NestedRunner<'_>) -> Result<Self> {
         let had_sqlite_transaction = !runner.connection.handle.is_autocommit();
         let can_write =
             had_sqlite_transaction && runner.permission.is_some() && runner.read_only_depth == 0;
         Ok(Self {
             had_sqlite_transaction,
-            positions: can_write.then(|| Positions::save(runner)).transpose()?,
+            start: can_write.then(|| BlockStart::save(runner)).transpose()?,
         })
     }
 
     pub(super) fn commit(self, runner: &NestedRunner<'_>) -> Result<()> {
         let handle = &runner.connection.handle;
-        (self.positions).map_or(Ok(()), |it| handle.end_subtransaction(it.raw, false, false))
+        (self.start).map_or(Ok(()), |it| handle.end_subtransaction(it.raw, false, false))
     }
 
     /// Returns the cause of `error`, and fails instead if no handler may run.
@@ -58,10 +55,10 @@ impl Subtransaction {
             .insert_type_names(cause);
         let is_transaction_lost = self.had_sqlite_transaction && handle.is_autocommit();
         let mut rollback_result = Ok(());
-        if let (Some(positions), false) = (self.positions, is_transaction_lost) {
+        if let (Some(start), false) = (self.start, is_transaction_lost) {
             // After a failure, the limits on memory and space let a rollback finish.
             task.failure.report_error(error.clone());
-            rollback_result = positions.restore(runner);
+            rollback_result = start.restore(runner);
             task.failure.take_error();
         }
         if error.get_origin() == ErrorOrigin::Tenure {
@@ -78,41 +75,83 @@ impl Subtransaction {
     }
 }
 
-impl Positions {
-    fn save(runner: &NestedRunner<'_>) -> Result<Self> {
-        let (context, handle) = (runner.context, &runner.connection.handle);
-        let channel_actions = &context.task.environment.channel_actions;
+impl BlockStart {
+    fn save(runner: &mut NestedRunner<'_>) -> Result<Self> {
+        let write_count = runner.context.task.environment.nested.borrow().write_count;
         Ok(Self {
-            raw: handle.begin_subtransaction()?,
-            deferred_position: handle.use_deferred_checks(|checks| checks.get_position()),
-            sequence_position: context
-                .get_sequences()
-                .save_nested_position(context.session),
-            channel_action_count: channel_actions.borrow().as_ref().map_or(0, |it| it.len()),
-            page_log_position: handle.get_page_log_position(),
+            raw: runner.connection.handle.begin_subtransaction()?,
+            checkpoint: Checkpoint::new(runner),
             schema_version: runner.get_schema_version(),
-            write_count: context.task.environment.nested.borrow().write_count,
-            unfetched_writes: runner.unfetched_writes.clone(),
+            write_count,
         })
     }
 
     fn restore(self, runner: &mut NestedRunner<'_>) -> Result<()> {
-        let (context, handle) = (runner.context, &runner.connection.handle);
         let has_schema_change = self.schema_version != runner.get_schema_version();
-        handle.end_subtransaction(self.raw, true, has_schema_change)?;
-        if let Some(position) = self.deferred_position {
-            handle.use_deferred_checks(|checks| checks.roll_back_to(&position));
-        }
-        (context.get_sequences()).roll_back_to(context.session, self.sequence_position);
-        if let Some(actions) = &mut *context.task.environment.channel_actions.borrow_mut() {
-            actions.truncate(self.channel_action_count);
-        }
-        handle.truncate_page_logs(self.page_log_position);
-        context.task.environment.nested.borrow_mut().write_count = self.write_count;
-        (runner.unfetched_writes).roll_back_to(&self.unfetched_writes);
+        (runner.connection.handle).end_subtransaction(self.raw, true, has_schema_change)?;
+        self.checkpoint.roll_back(runner);
+        runner
+            .context
+            .task
+            .environment
+            .nested
+            .borrow_mut()
+            .write_count = self.write_count;
         if has_schema_change {
             runner.connection.clear_plans();
         }
         Ok(())
+    }
+}
+
+impl UndoLogs for NestedRunner<'_> {
+    fn get_buffer_length(&self) -> usize {
+        self.connection.handle.find_buffer_length().unwrap_or(0)
+    }
+
+    fn truncate_buffer(&mut self, length: usize) {
+        // The end of SQLite's subtransaction has truncated it, and has invalidated the cursors on it.
+        debug_assert!(self.get_buffer_length() <= length);
+    }
+
+    fn with_channel_actions<T>(
+        &mut self,
+        action: impl FnOnce(&mut ChannelActions) -> T,
+    ) -> Option<T> {
+        (self
+            .context
+            .task
+            .environment
+            .channel_actions
+            .borrow_mut()
+            .as_mut())
+        .map(action)
+    }
+
+    fn with_deferred_checks<T>(
+        &mut self,
+        action: impl FnOnce(&mut DeferredChecks) -> T,
+    ) -> Option<T> {
+        self.connection.handle.use_deferred_checks(action)
+    }
+
+    fn save_sequence_position(&self) -> SequencePosition {
+        (self.context.get_sequences()).save_nested_position(self.context.session)
+    }
+
+    fn roll_back_sequences(&mut self, position: SequencePosition) {
+        (self.context.get_sequences()).roll_back_to(self.context.session, position);
+    }
+
+    fn get_page_log_position(&self) -> PageLogPosition {
+        self.connection.handle.get_page_log_position()
+    }
+
+    fn truncate_page_logs(&mut self, position: PageLogPosition) {
+        self.connection.handle.truncate_page_logs(position);
+    }
+
+    fn get_unfetched_writes(&mut self) -> &mut UnfetchedWrites {
+        &mut self.unfetched_writes
     }
 }

@@ -7,14 +7,15 @@ use tenure_protocol::statement::{Column, Execution, Format};
 use tenure_sql::ParameterSource;
 use tenure_sql::routines::{CallTiming, FetchedCalls};
 
-use super::nested::{NestedRunner, insert_copy_parts};
-use super::scope::RequestContext;
-use super::sequences::check_read_order;
 use crate::connection::{Plan, Progress, RunningPlan};
 use crate::cursor::pending_rows::RowSelection;
 use crate::cursor::row_locks::write_locked_rows;
 use crate::foreign_keys::DeferredChecks;
 use crate::sqlite::{Handle, SystemEnvironment};
+use crate::statement::change_counts::count_changes;
+use crate::statement::nested::{NestedRunner, insert_copy_parts};
+use crate::statement::scope::RequestContext;
+use crate::statement::sequences::check_read_order;
 use crate::task::Task;
 use crate::transaction::{PendingRows, RowLocks, WriteTracker};
 
@@ -263,26 +264,4 @@ fn run_plan(
             locks,
         })
     })
-}
-
-/// Runs a write with the session's `last_insert_rowid()`, and updates the session's counters.
-pub fn count_changes<T>(
-    handle: &Handle,
-    task: &Task,
-    is_row_change: bool,
-    write: impl FnOnce() -> T,
-) -> T {
-    let mut state = task.environment.state.get();
-    handle.set_last_insert_rowid(state.last_insert_rowid);
-    let previous_total = handle.get_total_change_count();
-    let result = write();
-    let added_count = handle.get_total_change_count().wrapping_sub(previous_total);
-    state.last_insert_rowid = handle.get_last_insert_rowid();
-    state.total_change_count = state.total_change_count.wrapping_add(added_count);
-    if is_row_change {
-        // A statement that fails before it starts leaves another session's count in SQLite.
-        state.change_count = handle.get_change_count().min(added_count);
-    }
-    task.environment.state.set(state);
-    result
 }

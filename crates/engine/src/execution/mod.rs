@@ -1,0 +1,259 @@
+//! Runs a statement until its first rows can be sent.
+//!
+//! Each attempt passes the same stages:
+//!
+//! 1. [`preparation`](crate::statement::preparation) chooses the snapshot, and compiles the plan.
+//! 2. [`admit_statement`] takes the locks that the plan is known to need.
+//! 3. `query`, `write` or `command` runs it on a coroutine, or on a worker.
+//! 4. [`apply_outcome`] decides whether the result counts. Otherwise [`Attempts`] undoes it and waits for what it lacked.
+//!
+//! Stages 2 and 4 and the undo are plain functions of the transaction, without a future or a connection.
+
+mod command;
+mod description;
+mod query;
+mod returned_rows;
+mod write;
+
+use std::rc::Rc;
+
+use tenure_protocol::SqlError;
+use tenure_protocol::statement::{Column, Execution, Output};
+use tenure_sql::CommandTag;
+
+use self::command::assign_pragma;
+pub use self::command::run_command;
+pub use self::description::describe_statement;
+use crate::connection::{Connection, Plan};
+use crate::cursor::pending_rows::{
+    check_pending_plan, create_postponed_portal, encode_pending_rows, is_declaration,
+    must_postpone_start, prepare_fetch,
+};
+use crate::cursor::portal::get_max_row_count;
+use crate::cursor::row_locks::check_pending_locks;
+use crate::ddl::migration_wait::{find_pending_migration, run_pending_migration};
+use crate::ddl::outdated_definitions::{check_definitions, has_outdated_schema};
+use crate::foreign_keys::DeferredChecks;
+use crate::statement::admission::{AdmissionTables, admit_statement};
+use crate::statement::advisory::run_advisory_call;
+use crate::statement::attempts::{AttemptFailure, Attempts};
+use crate::statement::latest_snapshot_retry::{
+    restore_original_snapshot, start_at_head_after_key_reuse,
+};
+use crate::statement::outcome::{AttemptOutcome, PlannedStatement, apply_outcome};
+use crate::statement::output::{StartedStatement, describe_plan};
+use crate::statement::preparation::{move_connection, prepare_at_snapshot, record_schema_read};
+use crate::statement::run_queue::{RunMeasurement, prepare_in_turn};
+use crate::statement::scope::TransactionScope;
+use crate::statement::sequences::find_sequence_restart;
+use crate::statement::table_locks::lock_tables;
+use crate::task::Placement;
+use crate::transaction::{AccessOptions, Portal, Restart};
+
+/// One attempt of a statement.
+struct Attempt<'a> {
+    attempts: &'a Attempts,
+    plan: &'a Rc<Plan>,
+    execution: &'a Execution,
+}
+
+/// A query produces about `first_part_size` bytes of rows, unless it must be able to restart after more.
+pub async fn start_statement(
+    scope: &mut TransactionScope<'_>,
+    attempts: &mut Attempts,
+    execution: &Execution,
+    first_part_size: usize,
+) -> Result<StartedStatement, SqlError> {
+    start_at_head_after_key_reuse(scope);
+    let mut has_undone_attempt = scope.context.waiter.is_resumed();
+    let result = loop {
+        let failure = match run_attempt(scope, attempts, execution, first_part_size).await {
+            Ok(statement) => break Ok(statement),
+            Err(AttemptFailure::Error(error)) => find_sequence_restart(scope, &error)
+                .map_or(AttemptFailure::Error(error), AttemptFailure::Restart),
+            Err(failure) => failure,
+        };
+        // The box keeps the future of an ordinary request small.
+        if let Err(error) = Box::pin(attempts.handle_attempt_failure(scope, failure)).await {
+            break Err(error);
+        }
+        has_undone_attempt = true;
+    };
+    let (context, transaction) = (scope.context, &*scope.transaction);
+    if has_undone_attempt && result.is_ok() && transaction.page_writes.is_none() {
+        (context.get_locks()).downgrade_unwritten_locks(context.session, &transaction.buffer);
+    }
+    restore_original_snapshot(scope);
+    result
+}
+
+async fn run_attempt(
+    scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
+    execution: &Execution,
+    first_part_size: usize,
+) -> Result<StartedStatement, AttemptFailure> {
+    if has_outdated_schema(scope) {
+        Box::pin(check_definitions(scope, execution)).await?;
+    }
+    let plan = match &attempts.pending_rows {
+        Some(rows) => Box::pin(prepare_fetch(scope, execution, rows)).await?,
+        None if let Some(snapshot) = &attempts.declared_snapshot => {
+            scope.transaction.snapshot = Some(snapshot.clone());
+            let (types, settings) = (&execution.parameter_types, &execution.settings);
+            Box::pin(prepare_at_snapshot(scope, &execution.sql, types, settings)).await?
+        }
+        None => prepare_in_turn(scope, execution).await?,
+    };
+    if let Some(migration) = find_pending_migration(scope, attempts) {
+        drop((plan, scope.context.task.usage.run_ticket.take()));
+        Box::pin(run_pending_migration(scope, migration)).await?;
+        return Err(AttemptFailure::Restart(Restart::Repeat));
+    }
+    let definition_tree = plan.find_definition_tree();
+    let measurement = RunMeasurement::start(&scope.context.task, &plan);
+    let result = run_plan(scope, attempts, plan, execution, first_part_size).await;
+    measurement.finish(result.is_ok());
+    let is_shown = match &result {
+        Ok(_) => true,
+        Err(AttemptFailure::Error(_)) => scope.context.task.control.get_interrupt().is_none(),
+        Err(
+            AttemptFailure::Restart(_) | AttemptFailure::Miss(_) | AttemptFailure::IndexChange(_),
+        ) => false,
+    };
+    if let Some(tree) = definition_tree.filter(|_| is_shown) {
+        record_schema_read(scope, tree);
+    }
+    result
+}
+
+async fn run_plan(
+    scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
+    plan: Rc<Plan>,
+    execution: &Execution,
+    first_part_size: usize,
+) -> Result<StartedStatement, AttemptFailure> {
+    plan.check_execution(execution)?;
+    let (attempt, translation) = (
+        Attempt {
+            attempts,
+            plan: &plan,
+            execution,
+        },
+        &plan.translation,
+    );
+    if let Some(rows) = &attempts.pending_rows {
+        check_pending_plan(&plan, rows)?;
+        check_pending_locks(scope, rows, get_max_row_count(execution.row_limit))?;
+        if rows.input_types.is_none() {
+            return Ok(Box::pin(encode_pending_rows(scope, (&plan, execution), rows)).await?);
+        }
+    }
+    let portal = if is_declaration(execution.row_limit, scope.later_steps)
+        && must_postpone_start(scope, &plan)
+    {
+        create_postponed_portal(scope, &plan)
+    } else if let Some(call) = translation.advisory_call {
+        let description = attempt.describe_result(&plan.columns);
+        let portal = Ok(Box::pin(run_advisory_call(scope, call, plan, execution)).await?);
+        return Ok(StartedStatement {
+            description,
+            portal,
+        });
+    } else if translation.constraint_mode.is_some()
+        && scope.transaction.deferred_checks.has_trigger_event()
+    {
+        return attempt.run_write(scope).await;
+    } else if let Some(mode) = &translation.constraint_mode {
+        Box::pin(run_command(scope, |it, checks| {
+            checks.set_mode(&*it.handle, mode)
+        }))
+        .await?;
+        Portal::create_empty()
+    } else if let Some(tables) = &translation.locks.tables {
+        let result = Box::pin(lock_tables(scope, tables, attempts.had_snapshot)).await;
+        // As in PostgreSQL, only the next query gives the transaction its snapshot.
+        attempts.drop_own_snapshot(scope);
+        result.map(|()| Portal::create_empty())?
+    } else if let Some(assignment) = plan.effects.assignment {
+        Box::pin(assign_pragma(scope, assignment)).await?;
+        Portal::create_empty()
+    } else {
+        if translation.is_definition
+            && let Some(target) = Box::pin(
+                attempts
+                    .index_preparation
+                    .find_target(scope, &plan, execution),
+            )
+            .await?
+        {
+            return Err(AttemptFailure::IndexChange(target));
+        }
+        let version = scope.get_snapshot().get_version();
+        let tables = AdmissionTables::resolve(scope, &plan);
+        admit_statement(scope, attempts, plan.get_descriptor(), &tables)?;
+        move_connection(scope, version)?;
+        if translation.is_definition && translation.statements.is_empty() {
+            Portal::with_rows(Default::default(), Some(CommandTag::SKIPPED_ROW_COUNT))
+        } else if plan.is_streamable_query() && attempts.pending_rows.is_none() {
+            return attempt.start_query(scope, first_part_size).await;
+        } else {
+            return attempt.run_write(scope).await;
+        }
+    };
+    Ok(StartedStatement {
+        description: attempt.describe_result(&[]),
+        portal: Ok(portal),
+    })
+}
+
+impl Attempt<'_> {
+    fn describe_result(&self, columns: &[Column]) -> Option<Output> {
+        (self.execution.result_types.is_none()).then(|| describe_plan(self.plan, columns))
+    }
+
+    /// Runs `function` like [`TransactionScope::run_with_access`], and decides whether its outcome counts.
+    async fn run<T>(
+        &self,
+        scope: &mut TransactionScope<'_>,
+        options: AccessOptions,
+        function: impl FnOnce(&mut Connection, &mut DeferredChecks) -> Result<T, SqlError>,
+    ) -> Result<T, AttemptFailure> {
+        let (task, is_autocommit) = (&scope.context.task, scope.transaction.is_autocommit);
+        let defers_misses = self.attempts.can_defer_miss()
+            && (!(is_autocommit && options.is_query) || self.plan.can_run_on_worker())
+            && scope.transaction.page_writes.is_none()
+            && !scope.get_connection().has_private_state();
+        task.set_miss_deferral(defers_misses);
+        let (result, mut access) = scope.run_with_access(None, options, function).await;
+        task.set_miss_deferral(false);
+        let miss = task.take_deferred_miss().filter(|_| result.is_err());
+        if task.placement.work_limit.take().is_some()
+            && task.placement.decision.get() == Placement::Worker
+        {
+            access.restart = Some(Restart::Repeat);
+        }
+        self.apply_outcome(
+            scope,
+            AttemptOutcome {
+                result,
+                options,
+                access,
+                miss,
+            },
+        )
+    }
+
+    fn apply_outcome<T>(
+        &self,
+        scope: &mut TransactionScope<'_>,
+        outcome: AttemptOutcome<T>,
+    ) -> Result<T, AttemptFailure> {
+        let statement = PlannedStatement {
+            descriptor: self.plan.get_descriptor(),
+            execution: self.execution,
+        };
+        apply_outcome(scope, self.attempts, Some(statement), outcome)
+    }
+}
