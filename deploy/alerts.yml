@@ -34,8 +34,11 @@ groups:
           increase(tenure_gateway_errors_total{sqlstate=~"08007|57P0[23]"}[5m]) > 0
           or (tenure_gateway_errors_total{sqlstate=~"08007|57P0[23]"}
           unless tenure_gateway_errors_total offset 5m)
+          or increase(tenure_gateway_lost_requests_total{outcome="rolled_back"}[5m]) > 0
+          or (tenure_gateway_lost_requests_total{outcome="rolled_back"}
+          unless tenure_gateway_lost_requests_total offset 5m)
         annotations:
-          summary: "Clients of {{ $labels.instance }} got {{ $labels.sqlstate }}."
+          summary: 'Clients of {{ $labels.instance }} got {{ or $labels.sqlstate "40001" }}.'
       - alert: TenureUploadsFailing
         expr: increase(tenure_page_server_maintenance_failures_total[5m]) > 0
         for: 10m

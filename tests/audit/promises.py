@@ -91,7 +91,7 @@ def list_permitted_errors(request: Request, faults: list[Fault]) -> list[str]:
     if faults:
         permitted += [REFUSED] if isinstance(request, Connect | Copy) else ["40001", "57P03"]
         # A transaction has failed for certain if it is interrupted before its commit is sent.
-        if not isinstance(request, Transaction) or request.outcome == "unknown":
+        if not isinstance(request, Transaction) or request.outcome != "failed":
             permitted.append("08007")
         if isinstance(request, StateRead) and request.kind == "temp_table":
             permitted.append("57P02")

@@ -298,6 +298,7 @@ MIXED_WEIGHTS: dict[Script, float] = AUTOCOMMIT_WEIGHTS | {
 
 # Class 23 is that of violated constraints.
 DEFINITE_ERRORS = ("23", "P0001", "40001", "40P01", "55P03", "57014", "57P02", "57P03")
+COMMITTED_DETAIL_PREFIX = "Committed at LSN "
 
 
 def run_random_transaction(
@@ -318,7 +319,10 @@ def run_transaction(connection: Connection, database: str, script: Script) -> Tr
     except psycopg.Error as error:
         transaction.end = get_time()
         record_error(transaction, error)
-        if recorder.is_committing and not str(transaction.error).startswith(DEFINITE_ERRORS):
+        detail = error.diag.message_detail or ""
+        if recorder.is_committing and detail.startswith(COMMITTED_DETAIL_PREFIX):
+            transaction.outcome = "committed"
+        elif recorder.is_committing and not str(transaction.error).startswith(DEFINITE_ERRORS):
             transaction.outcome = "unknown"
         recorder.end_failed_transaction()
     else:

@@ -57,7 +57,13 @@ async fn batches_commit_once_through_handoffs_replacements_and_lost_nodes() {
             .await;
             match response["code"].as_str() {
                 None => committed.borrow_mut().push(number),
-                Some("08007") if has_fault.get() => {}
+                Some("08007") if has_fault.get() => {
+                    let detail = response["detail"].as_str().unwrap_or_default();
+                    let is_committed = detail.starts_with("Committed at LSN ");
+                    committed
+                        .borrow_mut()
+                        .extend(is_committed.then_some(number));
+                }
                 Some("57P03" | "40001") if has_fault.get() => failed.borrow_mut().push(number),
                 Some(_) => panic!("{response}"),
             }
@@ -123,7 +129,7 @@ async fn failed_statement_keeps_no_row_in_spite_of_or_fail() {
 }
 
 #[tokio::test]
-async fn write_whose_writer_is_lost_gets_08007_and_is_not_replayed() {
+async fn write_whose_writer_is_lost_gets_40001_and_is_not_replayed() {
     let (cluster, database) = start_shop().await;
     let (client, url) = (
         Client::builder().no_proxy().build().unwrap(),
@@ -147,7 +153,7 @@ async fn write_whose_writer_is_lost_gets_08007_and_is_not_replayed() {
             .await;
     };
     let (response, ()) = tokio::join!(post_sql(&client, url, &database, body), kill_writer);
-    assert_eq!(response["code"], "08007", "{response}");
+    assert_eq!(response["code"], "40001", "{response}");
     let response = post_sql(
         &client,
         url,

@@ -1,16 +1,26 @@
 //! The benchmarks that run while nodes fail.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tenure_bench::faults::{self, Fault as BenchmarkFault, FaultOptions};
 use tenure_bench::handoff::{self, HandoffOptions};
 use tenure_bench::soak::{SoakOptions, run_soak};
 use tenure_bench::zones::outages::{ZoneFault, ZoneOutages};
-use tenure_bench::{AdminClient, Load, LoadOptions, LocalNodes, Rate, Target, Waits, Workload};
+use tenure_bench::{
+    AdminClient, COMMITTED_LABEL, Load, LoadOptions, LocalNodes, Rate, Target, Waits, Workload,
+};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
 use crate::cluster::{Fault, FaultCluster};
+
+const LOST_COMMIT_LABELS: [&str; 3] = ["40001", COMMITTED_LABEL, "08007"];
+
+fn has_only_known_outcomes(error_counts: &BTreeMap<String, u64>) -> bool {
+    !error_counts.is_empty()
+        && (error_counts.keys()).all(|it| it == "40001" || it == COMMITTED_LABEL)
+}
 
 fn create_options(workload: Workload) -> LoadOptions {
     LoadOptions {
@@ -44,7 +54,7 @@ async fn fault_benchmark_attributes_errors_and_waits_to_their_fault() {
         panic!("expected one report for each fault");
     };
     assert!(controller.error_counts.is_empty(), "{controller:?}");
-    assert!(writer.error_counts.contains_key("08007"), "{writer:?}");
+    assert!(has_only_known_outcomes(&writer.error_counts), "{writer:?}");
     assert_eq!(writer.error_counts, result.error_counts);
     assert_eq!(writer.next_commit_ms.len(), 2);
     // The manifest now has the pid of a process that has exited.
@@ -72,7 +82,13 @@ async fn fault_benchmark_cuts_off_the_writer_and_restores_the_acceptors() {
     let [report] = &faults::create_reports(&measurements.unwrap(), &result)[..] else {
         panic!("expected one report");
     };
-    assert!(report.error_counts.contains_key("08007"), "{report:?}");
+    assert!(
+        report
+            .error_counts
+            .keys()
+            .any(|it| LOST_COMMIT_LABELS.contains(&&**it)),
+        "{report:?}"
+    );
 }
 
 #[tokio::test]

@@ -154,10 +154,11 @@ impl ChurnClient {
             message: format!("{error:?}"),
         });
         let outcome = match error.as_ref().map(|error| error.label.as_str()) {
-            None => Outcome::Committed,
+            None | Some(tenure_bench::COMMITTED_LABEL) => Outcome::Committed,
             Some("40001" | "57P03") => Outcome::Aborted,
             Some(_) => Outcome::Unknown,
         };
+        let is_successful = error.is_none();
         self.errors.extend(error);
         self.history.transactions.push(Transaction {
             session: 0,
@@ -166,7 +167,7 @@ impl ChurnClient {
             outcome,
             operations: Vec::from_iter(operation),
         });
-        outcome == Outcome::Committed
+        is_successful
     }
 
     fn get_time_ns(&self) -> u64 {

@@ -56,7 +56,7 @@ async fn deposed_writer_that_reaches_only_its_gateway_answers_nothing() {
     );
     let updated_row_count = update.as_ref().ok().map(Vec::len);
     assert!(
-        updated_row_count == Some(1) || get_sqlstate(&update) == Some("08007"),
+        updated_row_count == Some(1) || get_sqlstate(&update) == Some("40001"),
         "{update:?}"
     );
     assert!(

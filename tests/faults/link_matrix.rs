@@ -25,7 +25,9 @@ async fn expect_recovery(node: Role, peers: Role, delay_ms: Option<u64>, directi
     assert!(report.is_valid(), "{report:?}");
     let may_lose_writer =
         delay_ms == CUT && node == Compute && matches!(peers, Acceptor | Controller | Gateway);
-    let is_permitted = |label: &String| may_lose_writer && label == "08007";
+    let is_permitted = |label: &String| {
+        may_lose_writer && ["40001", "08007", tenure_bench::COMMITTED_LABEL].contains(&&**label)
+    };
     assert!(report.error_counts.keys().all(is_permitted), "{report:?}");
 }
 

@@ -29,6 +29,7 @@ mod leases;
 mod link_matrix;
 mod links;
 mod outages;
+mod outcomes;
 mod partitions;
 mod planted_violations;
 mod random_mix;

@@ -36,6 +36,9 @@ pub struct Observations {
 }
 
 pub fn get_error_label(error: &Error) -> String {
+    if tenure_bench::is_commit_confirmed(error) {
+        return tenure_bench::COMMITTED_LABEL.to_owned();
+    }
     let label = error.code().map_or("connection_failed", |code| code.code());
     label.to_owned()
 }

@@ -82,8 +82,7 @@ async fn write_that_waits_for_log_capacity_ends_with_its_writer() {
         wait_until("the writer gives up", has_given_up).await;
         ids.iter().for_each(|id| cluster.resume_node(id));
     });
-    assert_eq!([&blobs, &item].map(get_sqlstate), [Some("08007"); 2]);
-    // The large record may have survived, but the write behind it never ran.
+    assert_eq!([&blobs, &item].map(get_sqlstate), [Some("40001"); 2]);
     quiet.check_and_insert(&quiet.connect().await).await;
 }
 

@@ -131,7 +131,7 @@ impl Faults {
         let is_own_gateway = outage.get_gateway_index() == Some(gateway_index);
         match label {
             // A writer rolls back the transactions of a silent gateway, and drops its connection.
-            "40001" | "08007" => {
+            "40001" | "08007" | tenure_bench::COMMITTED_LABEL => {
                 self.may_lose_writer(outage)
                     || self.get_paused_gateway(outage) == Some(gateway_index)
             }

@@ -22,7 +22,7 @@ async fn list_acceptor_values(cluster: &TestCluster, field: &str) -> Vec<u64> {
 }
 
 #[tokio::test]
-async fn writer_killed_in_a_commit_gives_08007_and_no_replay() {
+async fn writer_killed_in_a_commit_gives_its_outcome_and_no_replay() {
     let (cluster, database) = start_default_shop().await;
     let [committing, idle, in_transaction, with_temp_table] =
         futures::future::join_all([0; 4].map(|_| cluster.connect(&database)))
@@ -64,14 +64,20 @@ async fn writer_killed_in_a_commit_gives_08007_and_no_replay() {
             .for_each(|id| cluster.resume_node(id));
     };
     let (result, ()) = tokio::join!(insert_item(&committing, "in doubt"), kill_writer);
-    assert_eq!(get_sqlstate(&result), Some("08007"));
+    let is_committed = result
+        .as_ref()
+        .is_err_and(tenure_bench::is_commit_confirmed);
+    assert!(
+        is_committed || get_sqlstate(&result) == Some("40001"),
+        "{result:?}"
+    );
 
     let row_count: i64 = idle
         .query_one(&prepared_count, &[&"in doubt"])
         .await
         .unwrap()
         .get(0);
-    assert!(row_count <= 1);
+    assert_eq!(row_count, i64::from(is_committed));
     assert_eq!(count_items(&committing).await, row_count);
     assert_eq!(
         get_sqlstate(&insert_item(&in_transaction, "aborted").await),
@@ -128,7 +134,7 @@ async fn writer_paused_for_30_s_appends_nothing_and_serves_no_stale_read() {
         "{read:?}"
     );
     assert!(
-        write.is_ok() || get_sqlstate(&write) == Some("08007"),
+        write.is_ok() || get_sqlstate(&write) == Some("40001"),
         "{write:?}"
     );
 
@@ -143,7 +149,7 @@ async fn writer_paused_for_30_s_appends_nothing_and_serves_no_stale_read() {
     let late_count = query_integer(&current, "SELECT count(*) FROM items WHERE tag = 'late'")
         .await
         .unwrap();
-    assert!(late_count == 1 || (late_count == 0 && write.is_err()));
+    assert_eq!(late_count, i64::from(write.is_ok()));
     let database = cluster.get_database("shop").await;
     assert_eq!(
         (&database["term"], &database["node"]),

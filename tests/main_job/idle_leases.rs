@@ -179,6 +179,7 @@ async fn writes_run_once_while_releases_race_stops_handoffs_replacements_and_a_f
             let tag = format!("{index}-{sequence}");
             let result = insert_item(&client, &tag).await;
             let row_count = match get_sqlstate(&result) {
+                Some("40001") if has_fault.get() => 0,
                 Some("08007") if has_fault.get() => {
                     let sql = format!("SELECT count(*) FROM items WHERE tag = '{tag}'");
                     query_integer(&client, &sql).await.unwrap().min(1)

@@ -51,7 +51,11 @@ impl Ledger {
         let id = self.last_id;
         let sql = format!("INSERT INTO entries VALUES ({id}, randomblob(2000))");
         let result = session.batch_execute(&sql).await;
-        if result.is_ok() {
+        if result
+            .as_ref()
+            .err()
+            .is_none_or(tenure_bench::is_commit_confirmed)
+        {
             self.acknowledged_ids.insert(id);
         } else if matches!(get_sqlstate(&result), None | Some("08007")) {
             self.uncertain_ids.insert(id);

@@ -57,10 +57,17 @@ async fn kill_writer_in_a_commit(copy_count: usize) -> i64 {
             .for_each(|id| cluster.resume_node(id));
     };
     let (result, ()) = tokio::join!(insert_item(&client, 1), kill_writer);
-    assert_eq!(get_sqlstate(&result), Some("08007"));
+    let is_committed = result
+        .as_ref()
+        .is_err_and(tenure_bench::is_commit_confirmed);
+    assert!(
+        is_committed || get_sqlstate(&result) == Some("40001"),
+        "{result:?}"
+    );
 
-    // What the client finds when it checks is final.
+    // What the error says is true and final.
     let row_count = count_items(&client).await;
+    assert_eq!(row_count, i64::from(is_committed));
     cluster.move_writer("shop").await;
     assert_eq!(count_items(&client).await, row_count);
     row_count

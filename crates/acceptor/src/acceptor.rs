@@ -16,6 +16,7 @@ use tenure_protocol::messages::append::{AcceptorMessage, CONFIRMATION_VERSION, R
 use tenure_protocol::{DatabaseId, Epoch, NodeId, Revision};
 use tokio::sync::{Notify, watch};
 
+use crate::delayed_trims::DelayedTrims;
 use crate::disk_record::WriterAccess;
 use crate::journal::Position;
 use crate::services::ChangeSet;
@@ -46,6 +47,7 @@ pub struct Acceptor {
     pub compaction_needed: Notify,
     pub recovery_finished: Notify,
     pub log_removed: Notify,
+    pub delayed_trims: DelayedTrims,
     pub sync_gate: Arc<SyncGate>,
     pub sync_timer: SyncTimer,
     /// Whether a writer has asked to confirm its term since the last batch was taken.
@@ -110,6 +112,7 @@ impl Acceptor {
             incarnation: incarnation.into(),
             sync_timer: SyncTimer::default(),
             log_removed: Notify::new(),
+            delayed_trims: DelayedTrims::default(),
         }
     }
 
@@ -176,6 +179,10 @@ impl Acceptor {
     pub fn is_disk_full(&self) -> bool {
         self.is_write_blocked.load(Ordering::Relaxed)
             || self.state.borrow().store.journal.is_disk_full()
+    }
+
+    pub fn lacks_space(&self) -> bool {
+        self.is_disk_full() || self.state.borrow().store.journal.lacks_space()
     }
 
     /// Sends `message` once `entry` is synced. A log's entries only advance, so its replies stay

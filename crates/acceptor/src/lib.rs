@@ -10,6 +10,7 @@
 mod acceptor;
 mod cluster_id;
 mod compaction;
+mod delayed_trims;
 mod disk_identity;
 mod disk_record;
 mod group_sync;
@@ -28,6 +29,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tenure_node::{Node, NodeError, NodeListener, NodeOptions};
+use tenure_protocol::outcome::TRIM_DELAY;
 use tenure_protocol::{Epoch, NodeId, Revision, Role};
 use tokio::task::JoinSet;
 
@@ -51,6 +53,9 @@ pub struct Options {
     #[arg(long, value_name = "KIB", default_value_t = 8192)]
     #[arg(value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
     pub segment_size_kib: u32,
+    /// How long records stay after their upload. A failover needs them to tell clients whether they committed
+    #[arg(long, value_name = "MS", default_value_t = TRIM_DELAY.as_millis() as u32)]
+    pub trim_delay_ms: u32,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -116,6 +121,7 @@ pub async fn serve_acceptor(options: Options) -> Result<Infallible, Error> {
     tasks.spawn_local(async move { group_sync::sync_batches(&shared, writer).await.map(drop) });
     let shared = acceptor.clone();
     tasks.spawn_local(async move { compaction::compact_journal(&shared).await.map(drop) });
+    let trim_delay = Duration::from_millis(options.trim_delay_ms.into());
     let serve_connections = async {
         loop {
             tokio::select! {
@@ -130,6 +136,7 @@ pub async fn serve_acceptor(options: Options) -> Result<Infallible, Error> {
         result = serve_connections => result,
         result = follow_catalog(&acceptor, &node, &options.data_dir, registration) => result,
         never = node.report_hung_syncs(&acceptor.sync_timer) => Ok(never),
+        never = delayed_trims::apply_trims(&acceptor, trim_delay) => Ok(never),
         never = report_full_disk(&acceptor, &node) => Ok(never),
     }
 }
@@ -229,9 +236,9 @@ async fn report_full_disk(acceptor: &Acceptor, node: &Node) -> Infallible {
     loop {
         node.set_disk_full(acceptor.is_disk_full());
         let text = "the disk is full; appends are refused until it has space";
-        let _notice = (acceptor.is_disk_full()
-            || acceptor.state.borrow().store.journal.lacks_space())
-        .then(|| node.get_operator_channel().post_notice(text));
+        let _notice = acceptor
+            .lacks_space()
+            .then(|| node.get_operator_channel().post_notice(text));
         tokio::time::sleep(DISK_CHECK_INTERVAL).await;
     }
 }

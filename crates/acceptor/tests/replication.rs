@@ -205,6 +205,24 @@ async fn unread_feed_does_not_delay_appends_or_lose_records() {
 }
 
 #[tokio::test]
+async fn uploaded_records_stay_for_the_trim_delay() {
+    let mut cluster = TestCluster::start(1, 16).await;
+    cluster.trim_delay_ms = 500;
+    assert!(cluster.crash_acceptor(0).await.is_none());
+    cluster.start_acceptor(0).await;
+    cluster.wait_until_up(0).await;
+    let mut writer = Writer::win_election(&cluster, DATABASE, &[0]).await;
+    writer.commit_records(2, 10).await;
+    writer.wait_for_acceptor(&cluster, 0).await;
+    let feed = cluster.open_feed(0).await;
+    let sent_at = std::time::Instant::now();
+    feed.send(DATABASE, FeedRequest::Trim(Lsn(1)));
+    let is_trimmed = async || cluster.get_status(0, DATABASE).await.unwrap().trim_lsn == Lsn(1);
+    wait_until("the acceptor has trimmed", is_trimmed).await;
+    assert!(sent_at.elapsed() >= Duration::from_millis(cluster.trim_delay_ms.into()));
+}
+
+#[tokio::test]
 async fn an_election_reports_the_size_of_the_untrimmed_records() {
     let cluster = TestCluster::start(1, 16).await;
     let mut writer = Writer::win_election(&cluster, DATABASE, &[0]).await;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use tenure_checker::Outcome;
+use tenure_protocol::outcome::COMMITTED_DETAIL_PREFIX;
 use tokio_postgres::error::Severity;
 
 #[derive(Debug, thiserror::Error)]
@@ -69,10 +70,22 @@ fn describe_driver_error(error: &tokio_postgres::Error) -> String {
         .map_or_else(|| error.to_string(), |source| format!("{error}: {source}"))
 }
 
+/// Labels an `08007` whose transaction is known to have committed.
+pub const COMMITTED_LABEL: &str = "08007_committed";
+
+/// Returns whether `error` states that its transaction committed.
+pub fn is_commit_confirmed(error: &tokio_postgres::Error) -> bool {
+    error.as_db_error().is_some_and(|error| {
+        error.code().code() == "08007"
+            && (error.detail()).is_some_and(|detail| detail.starts_with(COMMITTED_DETAIL_PREFIX))
+    })
+}
+
 impl Failure {
-    /// Returns the SQLSTATE, or a name for a failure that has none.
+    /// Returns the SQLSTATE, a name for a failure that has none, or [`COMMITTED_LABEL`].
     pub fn get_label(&self) -> &str {
         match self {
+            Self::Driver(error) if is_commit_confirmed(error) => COMMITTED_LABEL,
             Self::Driver(error) => error.code().map_or("connection_failed", |code| code.code()),
             Self::Timeout(_) => "timeout",
             Self::WrongAnswer(_) => "wrong_answer",
@@ -91,7 +104,9 @@ impl Failure {
     /// Returns what this failure of a `COMMIT` or an autocommit statement says about its effect.
     pub fn get_commit_outcome(&self) -> Outcome {
         let is_connection_exception = self.get_label().starts_with("08");
-        if self.is_session_usable() && !is_connection_exception {
+        if self.get_label() == COMMITTED_LABEL {
+            Outcome::Committed
+        } else if self.is_session_usable() && !is_connection_exception {
             Outcome::Aborted
         } else {
             Outcome::Unknown

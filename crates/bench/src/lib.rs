@@ -54,7 +54,7 @@ mod workload;
 pub mod zones;
 
 pub use admin::AdminClient;
-pub use error::Error;
+pub use error::{COMMITTED_LABEL, Error, is_commit_confirmed};
 pub use load::{Load, LoadResult};
 pub use local_nodes::{LocalNodes, pause_process};
 pub use options::{LoadOptions, Rate, Statements, Workload};

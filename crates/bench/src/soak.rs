@@ -212,9 +212,11 @@ async fn run_session(
             continue;
         };
         counters.error_count.fetch_add(1, Relaxed);
-        if failure.get_commit_outcome() == Outcome::Unknown {
-            counters.unknown_count.fetch_add(1, Relaxed);
-        }
+        match failure.get_commit_outcome() {
+            Outcome::Committed => counters.commit_count.fetch_add(1, Relaxed),
+            Outcome::Unknown => counters.unknown_count.fetch_add(1, Relaxed),
+            Outcome::Aborted => 0,
+        };
         if !failure.is_session_usable() {
             connection = open_connection(shared, index).await?;
         }

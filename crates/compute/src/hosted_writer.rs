@@ -115,7 +115,7 @@ impl HostedWriter {
             spawn_local(yield_now().map(move |()| handle.queue_turn()));
         }
         self.perform_actions();
-        self.handle.flush_events();
+        (self.handle).flush_events(self.context.node.get_secret().get_cluster_version());
         self.perform_actions();
         self.storage.release_capacity_waiter();
 

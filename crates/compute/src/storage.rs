@@ -16,6 +16,7 @@ use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::messages::compute_control::IndexPhase;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::notification::NotificationBatch;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::{PageNumber, StartupImage};
 use tenure_protocol::staging::RecordKind;
 use tenure_protocol::{ClusterVersion, Lsn, Peer, Revision, SessionId, SqlError};
@@ -171,7 +172,7 @@ impl Storage for WriterStorage {
         })
     }
 
-    fn append_record(&self, record: Bytes) {
+    fn append_record(&self, record: Bytes, origin: RecordOrigin) {
         let get_time = || self.context.scheduler.get_time();
         self.get_pacer().record_append(record.len(), get_time);
         self.context
@@ -182,7 +183,11 @@ impl Storage for WriterStorage {
         if let Some(subscriber) = &*self.subscriber.borrow() {
             subscriber.push_record(&record);
         }
-        (self.writer).update(|machine, _| machine.append_record(record));
+        (self.writer).update(|machine, _| machine.append_record(record, &origin));
+    }
+
+    fn report_unlogged_commit(&self) {
+        (self.writer).update(|machine, _| machine.handle_unlogged_commit());
     }
 
     fn get_durable_lsn(&self) -> Lsn {

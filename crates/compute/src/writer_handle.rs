@@ -10,7 +10,7 @@ use tenure_protocol::messages::compute_control::{WriterSpec, WriterStart};
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::statement::Request;
 use tenure_protocol::{
-    ConcurrencyControl, DatabaseId, Lsn, Peer, ResourceLimits, SessionId, WriterId,
+    ClusterVersion, ConcurrencyControl, DatabaseId, Lsn, Peer, ResourceLimits, SessionId, WriterId,
 };
 use tokio::task::spawn_local;
 
@@ -99,9 +99,11 @@ impl WriterHandle {
     }
 
     /// Ends a batch of events. The next event queues another turn.
-    pub fn flush_events(&self) {
+    pub fn flush_events(&self, cluster_version: ClusterVersion) {
         self.is_queued.set(false);
-        self.machine.borrow_mut().flush(self.scheduler.get_time());
+        let mut machine = self.machine.borrow_mut();
+        machine.set_cluster_version(cluster_version);
+        machine.flush(self.scheduler.get_time());
     }
 
     pub fn take_safe_replies(&self) -> Vec<Action> {

@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tenure_engine::{Database, DatabaseConfig, Limits, OutputSink, Storage};
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::{PageNumber, StartupImage};
 use tenure_protocol::statement::{
     Execution, Output, Request, SessionState, Step, Timeouts, TransactionMode,
@@ -165,7 +166,7 @@ impl Storage for NullHost {
         Box::pin(async { Err(SqlError::new(SqlState::IO_ERROR, "no page is stored")) })
     }
 
-    fn append_record(&self, _: Bytes) {}
+    fn append_record(&self, _: Bytes, _: RecordOrigin) {}
 
     fn poll_write_capacity(&self, _: &mut Context<'_>) -> Poll<()> {
         Poll::Ready(())

@@ -41,6 +41,7 @@ pub const TARGETS: &[Target] = &[
     storage::ACCEPTOR_MESSAGES,
     storage::JOURNAL_ENTRIES,
     storage::LOG_RECORDS,
+    storage::RECORD_REQUESTS,
     storage::LAYER_INDEXES,
     proposer::ACCEPTOR_REPLIES,
     routines::ROUTINE_BODIES,

@@ -7,14 +7,16 @@ use tenure_page_server::fuzz::LayerStore;
 use tenure_protocol::messages::append::{
     Announcement, Append, AppendService, LogPosition, ProposerMessage, Round, VoteRequest,
 };
+use tenure_protocol::messages::session::RequestId;
 use tenure_protocol::messages::{
     acceptor_control, compute_control, controller, gateway_control, handoff, log_feed, page_server,
     probe, session,
 };
+use tenure_protocol::outcome::RequestKey;
 use tenure_protocol::page::ZERO_PAGE;
-use tenure_protocol::record::RecordBuilder;
+use tenure_protocol::record::{RecordBuilder, attribute_record, split_record_requests};
 use tenure_protocol::staging::{PageBitmap, RecordKind};
-use tenure_protocol::{ConsumedSeal, DatabaseId, Lsn, Revision, Seal, Service, Term};
+use tenure_protocol::{ConsumedSeal, DatabaseId, Lsn, Revision, Seal, Service, SessionId, Term};
 
 use crate::{Target, block_on};
 
@@ -72,6 +74,19 @@ pub const LOG_RECORDS: Target = Target {
         with_layer_store(async |store| store.write_layers(decode_sequence(input)).await.is_some())
     },
     list_seeds: list_record_sequences,
+};
+
+pub const RECORD_REQUESTS: Target = Target {
+    name: "record-requests",
+    run: |input| {
+        let Ok((Some(requests), rest)) = split_record_requests(input) else {
+            return false;
+        };
+        let record = attribute_record(rest, &requests);
+        assert_eq!(split_record_requests(&record), Ok((Some(requests), rest)));
+        true
+    },
+    list_seeds: || create_records()[1..].iter().map(|it| it.to_vec()).collect(),
 };
 
 /// The store holds the layers of [`create_records`], which the seed refers to.
@@ -174,7 +189,17 @@ fn create_records() -> Vec<Bytes> {
             page[commit_index * 1000..][..3].fill(number as u8);
             builder.add_page(number, previous.replace(page).as_ref(), &page);
         }
-        records.push(builder.finish());
+        let request = RequestKey {
+            session: SessionId {
+                gateway: Revision(300),
+                sequence: 7,
+            },
+            id: RequestId(u32::MAX),
+        };
+        records.push(match commit_index {
+            0 => builder.finish(),
+            _ => attribute_record(&builder.finish(), &vec![request; commit_index - 1]),
+        });
     }
     records
 }

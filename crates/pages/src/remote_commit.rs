@@ -1,5 +1,6 @@
 //! A commit that one thread prepares and the writer's thread publishes.
 
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::{Lsn, SqlError};
@@ -67,7 +68,11 @@ impl Snapshot {
 
 impl PageStore {
     /// Like [`Self::publish_commit`]. The caller has held the write lock since the base of `commit` was the head.
-    pub fn publish_remote_commit(&self, commit: RemoteCommit) -> Result<(), SqlError> {
+    pub fn publish_remote_commit(
+        &self,
+        commit: RemoteCommit,
+        origin: RecordOrigin,
+    ) -> Result<(), SqlError> {
         let prepared_commit = PreparedCommit {
             base_lsn: commit.base_lsn,
             builder: commit.builder,
@@ -75,6 +80,6 @@ impl PageStore {
             page_count: commit.page_count,
             staged_run: None,
         };
-        self.publish_commit(prepared_commit, commit.changed_pages)
+        self.publish_commit(prepared_commit, commit.changed_pages, || origin)
     }
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tenure_protocol::SqlError;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::PageNumber;
 
 use crate::cache::Version;
@@ -97,9 +98,13 @@ impl Snapshot {
     }
 
     /// Makes the private pages the new head.
-    pub fn publish_commit(&self, commit: PreparedCommit) -> Result<(), SqlError> {
+    pub fn publish_commit(
+        &self,
+        commit: PreparedCommit,
+        take_origin: impl FnOnce() -> RecordOrigin,
+    ) -> Result<(), SqlError> {
         self.store
-            .publish_commit(commit, self.private_pages.take().into_pages())
+            .publish_commit(commit, self.private_pages.take().into_pages(), take_origin)
     }
 
     pub(crate) fn get_store(&self) -> &PageStore {

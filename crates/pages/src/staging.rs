@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tenure_protocol::messages::compute_control::CommitProgress;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::staging::{PageBitmap, RecordKind};
@@ -141,6 +142,7 @@ impl PageStore {
         commit: PreparedCommit,
         mut run: StagedRun,
         resident_pages: impl IntoIterator<Item = (PageNumber, StampedPage)>,
+        origin: RecordOrigin,
     ) -> Result<(), SqlError> {
         run.check_position()?;
         self.index_pages.record_writes(|| run.pages.iter_pages());
@@ -154,7 +156,7 @@ impl PageStore {
         cache.remove_staged_pages(lsn, run.pages.as_borrowed());
         cache.advance(lsn, commit.page_count, changes);
         drop(cache);
-        self.storage.append_record(record);
+        self.storage.append_record(record, origin);
         Ok(())
     }
 }
@@ -207,7 +209,7 @@ impl StagedRun {
             }
             suspend_until(store.storage.clone().wait_for_staging_capacity(kind))?;
             self.check_position()?;
-            store.append_unchanged_state(builder);
+            store.append_unchanged_state(builder, RecordOrigin::Internal);
             store.last_staged_lsn.set(Some(store.get_head().lsn));
             self.record_count += 1;
         }
@@ -230,7 +232,7 @@ impl Drop for StagedRun {
     fn drop(&mut self) {
         // The page servers delete the run's layers at this record.
         if self.store.is_staging.take() && self.store.is_head_staged() {
-            self.store.append_empty_record();
+            self.store.append_empty_record(RecordOrigin::Internal);
         }
     }
 }

@@ -9,6 +9,7 @@ use futures::future::LocalBoxFuture;
 use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::messages::compute_control::IndexPhase;
 use tenure_protocol::notification::NotificationBatch;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::staging::RecordKind;
 use tenure_protocol::{ClusterVersion, Lsn, SessionId, SqlError};
@@ -28,7 +29,10 @@ pub trait Storage: 'static {
     ) -> LocalBoxFuture<'static, Result<Vec<Bytes>, SqlError>>;
 
     /// Appends the record at the next LSN. It is called at each local commit, and for each staged record.
-    fn append_record(&self, record: Bytes);
+    fn append_record(&self, record: Bytes, origin: RecordOrigin);
+
+    /// Precedes a commit that only notifies while a staged run is open, which a record of its own would discard.
+    fn report_unlogged_commit(&self) {}
 
     /// Returns an LSN through which the log is durable. A higher one only makes replies wait longer.
     fn get_durable_lsn(&self) -> Lsn {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::{Lsn, SqlError, SqlState};
@@ -153,7 +154,13 @@ impl PageStore {
                 let message = "SQLite attempted a commit outside a request";
                 Err(SqlError::new(SqlState::INTERNAL_ERROR, message))
             })?;
-        self.publish_commit(commit, pages)
+        self.publish_commit(commit, pages, || self.take_record_origin())
+    }
+
+    /// Returns the origin of the record that the current task commits.
+    pub(crate) fn take_record_origin(&self) -> RecordOrigin {
+        self.with_task(|task| task.take_record_origin())
+            .unwrap_or_default()
     }
 
     /// Builds the record that turns the version at `base_lsn` into `pages` and `page_count`. It
@@ -202,16 +209,18 @@ impl PageStore {
 
     /// Makes `commit` the new head and appends its record, unless it changes nothing. Fails if any
     /// page has changed since its base, which it would undo. `pages` are those from which it was prepared.
+    /// `take_origin` is called only for a record.
     pub fn publish_commit(
         &self,
         mut commit: PreparedCommit,
         pages: impl IntoIterator<Item = (PageNumber, StampedPage)>,
+        take_origin: impl FnOnce() -> RecordOrigin,
     ) -> Result<(), SqlError> {
         let head = self.get_head();
         head.check_base(commit.base_lsn)?;
         (self.index_pages).record_writes(|| commit.changed_pages.iter().copied());
         if let Some(run) = commit.staged_run.take() {
-            return self.publish_staged_commit(commit, *run, pages);
+            return self.publish_staged_commit(commit, *run, pages, take_origin());
         }
         if commit.changed_pages.is_empty() && commit.page_count == head.page_count {
             return Ok(());
@@ -235,7 +244,8 @@ impl PageStore {
         free_memory(unused_pages, unused_count);
         self.cache.borrow_mut().stop_following();
         (self.cache.borrow_mut()).advance(head.lsn.next(), commit.page_count, changes);
-        self.storage.append_record(commit.builder.finish());
+        self.storage
+            .append_record(commit.builder.finish(), take_origin());
         Ok(())
     }
 
@@ -255,23 +265,21 @@ impl PageStore {
             [(&HEADER_PAGE, &header)].into_iter(),
             head.page_count,
         )?;
-        self.publish_commit(commit, [(HEADER_PAGE, header)])
+        self.publish_commit(commit, [(HEADER_PAGE, header)], || RecordOrigin::Internal)
     }
 
-    pub fn append_empty_record(&self) {
-        self.append_unchanged_state(RecordBuilder::new(
-            get_unix_time_us(),
-            self.get_head().page_count,
-        ));
+    pub fn append_empty_record(&self, origin: RecordOrigin) {
+        let builder = RecordBuilder::new(get_unix_time_us(), self.get_head().page_count);
+        self.append_unchanged_state(builder, origin);
     }
 
     /// Appends a record after which every page is as before.
-    pub(crate) fn append_unchanged_state(&self, builder: RecordBuilder) {
+    pub(crate) fn append_unchanged_state(&self, builder: RecordBuilder, origin: RecordOrigin) {
         let head = self.get_head();
         self.cache
             .borrow_mut()
             .advance(head.lsn.next(), head.page_count, []);
-        self.storage.append_record(builder.finish());
+        self.storage.append_record(builder.finish(), origin);
     }
 }
 

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use tenure_protocol::SqlError;
 use tenure_protocol::messages::compute_control::CommitProgress;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_runtime::spill_file::SpillSpace;
 use tenure_runtime::task::CoroutineTask;
 use tokio::time::Instant;
@@ -36,6 +37,9 @@ pub trait PageTask: CoroutineTask {
 
     /// Lets the task yield and be interrupted again, until the next [`Self::begin_commit`].
     fn postpone_commit(&self);
+
+    /// Returns the origin of the record that the task commits now. That of its next one is unknown.
+    fn take_record_origin(&self) -> RecordOrigin;
 
     fn record_page_wait(&self, started_at: Instant);
 

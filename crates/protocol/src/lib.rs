@@ -12,6 +12,7 @@ mod limits;
 mod login;
 pub mod messages;
 pub mod notification;
+pub mod outcome;
 pub mod page;
 pub mod record;
 pub mod schema_pages;

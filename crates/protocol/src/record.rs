@@ -1,7 +1,8 @@
 //! The log record: the byte ranges that one commit changed in each page.
 //!
 //! ```text
-//! record    = version:u8 timestamp_us:u64 page_count:u32 staging? delta*
+//! record    = requests? version:u8 timestamp_us:u64 page_count:u32 staging? delta*
+//! requests  = 3:u8 count:varint (gateway:varint session:varint request:varint){count}
 //! staging   = is_commit:u8 preceding_count:u32 length:u32 bitmap:byte{length}
 //! delta     = page_number:u32 base:u8 checksum:u32 length:u16 operation*
 //! operation = offset:u16 length:u16 byte{length}
@@ -16,17 +17,23 @@
 //!
 //! Only the records of a [staged commit](crate::staging) have `staging`, and version 2. A staged record
 //! has the `page_count` before its transaction. The commit record's `bitmap` lists the staged pages.
+//!
+//! `requests` makes it version 3, and lists those whose transactions the record commits, to
+//! [resolve their outcomes](crate::outcome). A varint is unsigned LEB128. Layers do not keep the list.
 
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
+use serde::de::DeserializeOwned;
 
 use crate::diff::diff_pages;
+use crate::outcome::RequestKey;
 use crate::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE, compute_checksum};
 use crate::staging::{PageBitmap, RecordKind};
 
 const COMPLETE_VERSION: u8 = 1;
 const STAGING_VERSION: u8 = 2;
+const ATTRIBUTED_VERSION: u8 = 3;
 /// In the length of an operation.
 const COPY_FLAG: u16 = 0x8000;
 
@@ -34,7 +41,9 @@ pub const MAX_RECORD_SIZE: usize = 256 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecordError {
-    #[error("log record has format version {0}; this build reads versions up to {STAGING_VERSION}")]
+    #[error(
+        "log record has format version {0}; this build reads versions up to {ATTRIBUTED_VERSION}"
+    )]
     UnknownVersion(u8),
     #[error("log record is truncated or malformed")]
     Malformed,
@@ -192,6 +201,45 @@ impl RecordBuilder {
     }
 }
 
+/// Returns `record`, which [`RecordBuilder`] has encoded, with the list of the `requests` that it commits.
+pub fn attribute_record(record: &[u8], requests: &[RequestKey]) -> Bytes {
+    let header = (ATTRIBUTED_VERSION, requests);
+    let header_size = postcard::serialized_size(&header).expect("integers have an encoding");
+    let mut buffer = Vec::with_capacity(header_size + record.len());
+    postcard::to_extend(&header, &mut buffer).expect("integers have an encoding");
+    buffer.put_slice(record);
+    buffer.into()
+}
+
+/// Returns the requests that `record` commits, if it states them, and the record without that list.
+pub fn split_record_requests(
+    mut record: &[u8],
+) -> Result<(Option<Vec<RequestKey>>, &[u8]), RecordError> {
+    let mut requests = Vec::new();
+    let is_attributed = take_requests(&mut record, |request| requests.push(request))?;
+    Ok((is_attributed.then_some(requests), record))
+}
+
+/// Removes the list of requests from the start of `bytes`. Returns false if there is none.
+fn take_requests(
+    bytes: &mut &[u8],
+    mut visit: impl FnMut(RequestKey),
+) -> Result<bool, RecordError> {
+    fn take_value<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, RecordError> {
+        let (value, rest) = postcard::take_from_bytes(bytes).or(Err(RecordError::Malformed))?;
+        *bytes = rest;
+        Ok(value)
+    }
+    let Some(list) = bytes.strip_prefix(&[ATTRIBUTED_VERSION]) else {
+        return Ok(false);
+    };
+    *bytes = list;
+    for _ in 0..take_value::<u32>(bytes)? {
+        visit(take_value(bytes)?);
+    }
+    Ok(true)
+}
+
 /// A decoded record that borrows its bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Record<'a> {
@@ -205,10 +253,12 @@ pub struct Record<'a> {
 
 impl<'a> Record<'a> {
     pub fn decode(mut bytes: &'a [u8]) -> Result<Self, RecordError> {
-        let version = bytes.try_get_u8()?;
-        if !(COMPLETE_VERSION..=STAGING_VERSION).contains(&version) {
-            return Err(RecordError::UnknownVersion(version));
-        }
+        take_requests(&mut bytes, drop)?;
+        let version = match bytes.try_get_u8()? {
+            version @ (COMPLETE_VERSION | STAGING_VERSION) => version,
+            ATTRIBUTED_VERSION => return Err(RecordError::Malformed),
+            version => return Err(RecordError::UnknownVersion(version)),
+        };
         let (timestamp_us, page_count) = (bytes.try_get_u64_le()?, bytes.try_get_u32_le()?);
         let (mut kind, mut bitmap) = (RecordKind::Complete, &[][..]);
         if version == STAGING_VERSION {

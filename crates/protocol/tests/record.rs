@@ -1,7 +1,13 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
+use tenure_protocol::messages::session::RequestId;
+use tenure_protocol::outcome::RequestKey;
 use tenure_protocol::page::{PAGE_SIZE, Page, ZERO_PAGE};
-use tenure_protocol::record::{Base, Operation, PageDelta, Record, RecordBuilder, RecordError};
+use tenure_protocol::record::{
+    Base, Operation, PageDelta, Record, RecordBuilder, RecordError, attribute_record,
+    split_record_requests,
+};
+use tenure_protocol::{Revision, SessionId};
 
 fn apply_edits(mut page: Page, edits: &[(usize, Vec<u8>)]) -> Page {
     for (offset, bytes) in edits {
@@ -112,4 +118,35 @@ fn delta_on_the_wrong_base_fails_verification() {
     let mut page = ZERO_PAGE;
     delta.apply(&mut page).unwrap();
     assert_eq!(delta.verify(&page), Err(RecordError::ChecksumMismatch(5)));
+}
+
+#[test]
+fn list_of_requests_has_its_stored_form_and_changes_no_delta() {
+    let mut builder = RecordBuilder::new(7, 9);
+    builder.add_page(1, None, &[1; PAGE_SIZE]);
+    let plain = builder.finish();
+    let request = RequestKey {
+        session: SessionId {
+            gateway: Revision(5),
+            sequence: 300,
+        },
+        id: RequestId(6),
+    };
+    let bytes = attribute_record(&plain, &[request]);
+    assert_eq!(bytes, [&[3, 1, 5, 0xac, 2, 6], &plain[..]].concat());
+    assert_eq!(
+        split_record_requests(&bytes),
+        Ok((Some(vec![request]), &plain[..]))
+    );
+    assert_eq!(split_record_requests(&plain), Ok((None, &plain[..])));
+
+    let record = Record::decode(&bytes).unwrap();
+    assert_eq!((record.timestamp_us, record.page_count), (7, 9));
+    assert_eq!(record.iter_deltas().flatten().count(), 1);
+    for malformed in [&bytes[..4], &attribute_record(&bytes, &[])] {
+        assert_eq!(
+            Record::decode(malformed).err(),
+            Some(RecordError::Malformed)
+        );
+    }
 }

@@ -24,8 +24,14 @@ define_events! {
     TransactionReplayed,
     /// A deferred transaction failed its validation.
     TransactionConflicted,
-    /// A client got `08007`.
+    /// A client got `08007` without a detail.
     OutcomeUnknown,
+    /// A client got `08007` with the detail that it committed.
+    ResultLost,
+    /// A writer answered a query about a request's outcome.
+    CommitFound,
+    CommitNotFound,
+    LogScanIncomplete,
     /// A client got `40001`.
     TransactionLost,
     /// A client got `57P02`.

@@ -47,3 +47,22 @@ fn spare_acceptor_in_a_used_zone_is_reported() {
     });
     assert!(violation.starts_with("zone majority:"));
 }
+
+#[test]
+fn serialization_failure_for_a_logged_commit_is_reported() {
+    let violation = find_violation(|| Scenario {
+        has_unattributed_commits: true,
+        ..Scenario::draw()
+    });
+    assert!(violation.starts_with("history:") && violation.contains("aborted_read"));
+}
+
+#[test]
+fn committed_detail_without_a_commit_is_reported() {
+    let violation = find_violation(|| Scenario {
+        attributes_staged_records: true,
+        ..Scenario::draw()
+    });
+    let is_missing_write = violation.contains("lost_write") || violation.contains("stale_read");
+    assert!(violation.starts_with("history:") && is_missing_write);
+}

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use tenure_protocol::outcome::TRIM_DELAY;
 use tenure_protocol::{ClusterVersion, DatabaseSettings, SessionStatePolicy};
 
 use crate::faults::FaultKind;
@@ -25,6 +26,10 @@ pub struct Scenario {
     pub latency_us: u64,
     pub max_sync_time_us: u64,
     pub max_execution_time_us: u64,
+    /// Without a delay, trims meet the scans for requests' outcomes.
+    pub trim_delay: Duration,
+    /// The percentage of commits whose record does not name its request.
+    pub unknown_origin_percent: u64,
 
     pub clients_per_gateway: u64,
     pub max_think_time_us: u64,
@@ -48,6 +53,10 @@ pub struct Scenario {
     pub has_unconfirmed_writes: bool,
     /// A planted bug: the staged records at the end of an elected log take effect.
     pub keeps_inherited_staged_records: bool,
+    /// A planted bug: the record of a commit states that it has none.
+    pub has_unattributed_commits: bool,
+    /// A planted bug: a staged record states that it commits its request.
+    pub attributes_staged_records: bool,
     /// Version 4 is a planted bug: it replaces an acceptor with a spare of any zone.
     pub cluster_version: ClusterVersion,
 }
@@ -65,6 +74,8 @@ impl Scenario {
             latency_us: 200,
             max_sync_time_us: 400,
             max_execution_time_us: 1_000,
+            trim_delay: TRIM_DELAY,
+            unknown_origin_percent: 0,
             clients_per_gateway: 0,
             faults: Vec::new(),
             targeted_fault_percent: 0,
@@ -94,6 +105,8 @@ impl Scenario {
             latency_us: choose(&[50, 200, 1_500]),
             max_sync_time_us: choose(&[400, 4_000, 20_000]),
             max_execution_time_us: 20_000,
+            trim_delay: choose(&[Duration::ZERO, Duration::ZERO, TRIM_DELAY]),
+            unknown_origin_percent: choose(&[0, 0, 0, 10]),
             clients_per_gateway: draw_integer(1..=3),
             max_think_time_us: choose(&[100_000, 400_000, 2_000_000]),
             max_session_time_us: choose(&[100_000, 2_000_000, 16_000_000]),
@@ -108,6 +121,8 @@ impl Scenario {
             has_unconfirmed_first_reads: false,
             has_unconfirmed_writes: false,
             keeps_inherited_staged_records: false,
+            has_unattributed_commits: false,
+            attributes_staged_records: false,
             cluster_version: ClusterVersion::NEWEST,
         }
     }

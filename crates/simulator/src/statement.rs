@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tenure_checker::{Key, Value};
+use tenure_protocol::record::split_record_requests;
 use tenure_protocol::statement::{Execution, Step};
 use tenure_protocol::{Lsn, SqlError, SqlState, WriterId};
 
@@ -69,4 +70,10 @@ pub fn encode_value(value: &impl Serialize) -> Bytes {
 
 pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> T {
     serde_json::from_slice(bytes).expect("the simulator encoded these bytes")
+}
+
+/// Returns `record` as its engine appended it.
+pub fn remove_record_requests(record: &Bytes) -> Bytes {
+    let (_, rest) = split_record_requests(record).expect("a writer encoded the record");
+    record.slice_ref(rest)
 }

@@ -70,7 +70,7 @@ async fn transaction_that_was_sent_ahead_and_then_committed_is_not_applied_again
         bank.kill_node(&old_node).await;
     };
     let (result, ()) = tokio::join!(client.batch_execute("COMMIT"), kill_writer);
-    assert_eq!(get_sqlstate(&result), Some("08007"));
+    assert!(tenure_bench::is_commit_confirmed(&result.unwrap_err()));
     run_script(&client, "COMMIT").await;
     assert_eq!(run_script(&observer, count).await, ["50"]);
 }

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use super::ServiceError;
 use crate::acceptor::Acceptor;
+use crate::delayed_trims::queue_trim;
 use crate::journal::{JournalError, Position};
 use crate::store::RecordRead;
 
@@ -142,12 +143,7 @@ impl Feed<'_> {
                     self.next_pass_time = None;
                 }
             }
-            FeedRequest::Trim(lsn) => {
-                if self.acceptor.state.borrow().logs.contains_key(&database) {
-                    self.acceptor
-                        .update_log(database, |log| (log.trim(lsn), ()));
-                }
-            }
+            FeedRequest::Trim(lsn) => queue_trim(self.acceptor, database, lsn),
         }
     }
 

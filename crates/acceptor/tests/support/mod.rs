@@ -62,6 +62,8 @@ pub struct TestCluster {
     pub controller: MockController,
     acceptors: Vec<Option<RunningAcceptor>>,
     segment_size_kib: u32,
+    /// Applies from an acceptor's next start.
+    pub trim_delay_ms: u32,
     directory: TempDir,
 }
 
@@ -73,6 +75,7 @@ impl TestCluster {
             controller: MockController::start().await,
             acceptors: (0..acceptor_count).map(|_| None).collect(),
             segment_size_kib,
+            trim_delay_ms: 0,
             directory,
         };
         for index in 0..acceptor_count {
@@ -100,6 +103,7 @@ impl TestCluster {
             },
             data_dir: self.get_data_path(index),
             segment_size_kib: self.segment_size_kib,
+            trim_delay_ms: self.trim_delay_ms,
         }
     }
 

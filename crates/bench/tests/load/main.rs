@@ -57,6 +57,7 @@ async fn correct_server_passes_in_open_and_closed_loop() {
 async fn each_defect_is_reported() {
     for (defect, expected) in [
         (Defect::DropsWrite, ViolationKind::LostWrite),
+        (Defect::ConfirmsDroppedWrite, ViolationKind::LostWrite),
         (Defect::RepeatsUpdate, ViolationKind::DuplicatedWrite),
         (Defect::CorruptsPayload, ViolationKind::WrongAnswer),
         (

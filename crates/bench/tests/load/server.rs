@@ -28,6 +28,8 @@ pub enum Defect {
     CorruptsPayload,
     /// Applies the write, then sends an error with this severity and SQLSTATE.
     FailsAfterWrite(&'static str, &'static str),
+    /// Drops the write, and reports `08007` with the detail that it committed.
+    ConfirmsDroppedWrite,
 }
 
 #[derive(Default)]
@@ -213,6 +215,10 @@ impl State {
         let mut payload = String::from_utf8_lossy(parameters[0]).into_owned();
         if defect == Defect::CorruptsPayload {
             payload.pop();
+        }
+        if defect == Defect::ConfirmsDroppedWrite {
+            let fields = b"SERROR\0VERROR\0C08007\0Mplanted\0DCommitted at LSN 1.\0\0";
+            return put_message(output, b'E', fields);
         }
         if defect != Defect::DropsWrite {
             self.rows.insert(id, (version, payload.clone()));

@@ -100,6 +100,9 @@ impl Writer {
                 };
                 self.handle_handoff_term(*held_term, *candidate, grant, now);
             }
+            (WriterRequest::ReportServing { .. }, Ok(_)) => {
+                self.resolution.can_predecessor_resume = false
+            }
             (WriterRequest::ListSessions, response) => {
                 let (complete_list, sessions_without_locks) = match &response {
                     Ok(ControllerResponse::Sessions {

@@ -29,10 +29,13 @@ mod freeze;
 mod gate;
 mod handoff;
 mod lock_timers;
+mod log_end;
+mod log_scan;
 mod notifications;
 mod output;
 mod quiescence;
 mod requests;
+mod resolution;
 mod sessions;
 mod stall;
 mod standby;
@@ -48,15 +51,18 @@ use tenure_protocol::messages::compute_control::{WriterConfig, WriterSpec, Write
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::handoff::{FinalState, PhaseDurations};
 use tenure_protocol::messages::session::Notice;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::{HandoffId, Lsn, NodeId, Route, Term, TermGrant, WriterId, WriterLocation};
 
 pub use action::{Action, LinkId, Timestamp};
 use candidate_terms::CandidateTerms;
 use gate::Gate;
 use handoff::Handoff;
+use log_end::Attribution;
 pub use output::Execution;
 use quiescence::Quiescence;
 pub use requests::answer_for_unknown_writer;
+use resolution::Resolution;
 use sessions::Sessions;
 use stall::Stall;
 use standby::Standby;
@@ -104,6 +110,8 @@ pub struct Writer {
     sessions: Sessions,
     quiescence: Quiescence,
     gate: Gate,
+    attribution: Attribution,
+    resolution: Resolution,
     /// The first record since the last flush. No acceptor has it.
     first_unsent_lsn: Option<Lsn>,
     standby: Standby,
@@ -151,6 +159,8 @@ impl Writer {
             sessions: Sessions::default(),
             quiescence: Quiescence::default(),
             gate: Gate::default(),
+            attribution: Attribution::default(),
+            resolution: Resolution::default(),
             first_unsent_lsn: None,
             standby: Standby::default(),
             stall: None,
@@ -233,13 +243,16 @@ impl Writer {
 
     /// Returns false if the sender is a superseded process, whose connection the host must close.
     pub fn handle_acceptor_message(&mut self, acceptor: &NodeId, message: AcceptorMessage) -> bool {
+        if let Some(term) = self.get_held_term() {
+            (self.resolution).handle_acceptor_message(acceptor, &message, term);
+        }
         let result = (self.proposer.as_mut()).map(|it| it.handle_message(acceptor, message));
         // An invalid reply is reported as a refusal, which renews the term.
         !matches!(result, Some(Err(MessageError::SupersededAcceptor { .. })))
     }
 
     /// The engine committed `record` locally, at the next LSN.
-    pub fn append_record(&mut self, record: Bytes) {
+    pub fn append_record(&mut self, record: Bytes, origin: &RecordOrigin) {
         assert!(
             self.handoff.as_ref().is_none_or(Handoff::allows_append),
             "a frozen engine committed"
@@ -248,9 +261,17 @@ impl Writer {
         if self.phase == Phase::Stopped {
             return;
         }
+        let notifications = self.attribution.unlogged_notifications.take();
+        let origin = notifications
+            .as_ref()
+            .map_or(origin, |_| &RecordOrigin::Unknown);
+        let record = self.attribute_record(record, origin);
         if let Some(proposer) = &mut self.proposer {
             let lsn = proposer.append_record(record);
             self.first_unsent_lsn.get_or_insert(lsn);
+            for (session, batch) in notifications.into_iter().flatten() {
+                self.handle_notifications(session, batch, lsn);
+            }
         }
     }
 
@@ -276,6 +297,7 @@ impl Writer {
         if self.phase == Phase::Following {
             (self.engine_lsn, self.is_engine_open) = (Some(state.lsn), true);
             self.inherited_freeze = Some((now, state.phases));
+            self.resolution.can_predecessor_resume = true;
             self.sessions
                 .inherit_leases(&state.leases, state.are_leases_complete, now);
             self.start_election(
@@ -316,6 +338,8 @@ impl Writer {
         self.advance_retirement(now);
         self.request_term_if_needed();
         self.flush_proposer(now);
+        self.advance_resolution(now);
+        self.advance_announcement(now);
         if self.tick_at.is_none() && self.proposer.as_ref().is_some_and(Proposer::needs_tick) {
             let tick_ms = (now.as_millis() as u64 + 1).next_multiple_of(TICK_INTERVAL_MS);
             self.tick_at = Some(Duration::from_millis(tick_ms));
@@ -331,6 +355,8 @@ impl Writer {
         let deadlines = [
             self.tick_at,
             self.standby.get_deadline(),
+            self.attribution.announcement_time,
+            self.resolution.get_deadline(),
             self.stall.as_ref().map(Stall::get_deadline),
             self.sessions
                 .get_deadline(self.get_idle_timeout())
@@ -459,6 +485,7 @@ impl Writer {
     }
 
     fn announce_term(&mut self, phases: Option<PhaseDurations>) {
+        self.broadcast_log_end();
         self.broadcast_state();
         if let Some(term) = self.won_term {
             let report = WriterRequest::ReportServing { term, phases };

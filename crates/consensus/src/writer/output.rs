@@ -60,10 +60,9 @@ impl Writer {
         now: Timestamp,
     ) {
         let id = execution.session;
-        let Some(session) = self.sessions.table.get_mut(&id) else {
-            return;
-        };
-        let Some(request) = session.request.take() else {
+        let session = self.sessions.table.get_mut(&id);
+        let Some((request, session)) = session.and_then(|it| Some((it.request.take()?, it))) else {
+            self.attribution.closed_requests.remove(&id);
             return;
         };
         session.temp_objects = reply.state.temp_objects;

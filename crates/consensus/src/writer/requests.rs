@@ -107,6 +107,7 @@ impl Writer {
         now: Timestamp,
     ) {
         match self.sessions.find_link(holder) {
+            _ if self.resolution.is_link_fenced(holder, link) => return,
             Some(newer_link) if newer_link > link => return,
             Some(older_link) if older_link < link => self.handle_link_closed(older_link, now),
             _ => {}
@@ -151,6 +152,7 @@ impl Writer {
     }
 
     fn notify_state(&mut self, link: LinkId) {
+        self.send_log_end(link, Vec::new());
         let successor = self
             .handoff
             .as_ref()
@@ -246,6 +248,9 @@ impl Writer {
                 self.abort_unexpected_work(session_id, expected)
             }
             SessionCommand::UpdatePins(pins) => self.handle_stated_pins(session_id, pins),
+            SessionCommand::ResolveOutcome(query) => {
+                self.handle_outcome_query(link, holder, session_id, query)
+            }
         }
     }
 
@@ -361,6 +366,7 @@ impl Writer {
             link: Some(link),
             idle_in_transaction_ms,
             late_read_round: None,
+            has_commit: false,
         });
         self.actions.push_back(Action::Execute(session_id, request));
     }
@@ -395,7 +401,8 @@ impl Writer {
         now: Timestamp,
     ) {
         for id in ids {
-            if self.sessions.remove(id, now).is_some() {
+            if let Some(session) = self.sessions.remove(id, now) {
+                (self.attribution.closed_requests).extend(session.request.map(|it| (id, it.id)));
                 self.actions.push_back(Action::CloseSession(id));
                 if let Some(blockers) = self.get_blockers_mut() {
                     blockers.record_close(id);

@@ -58,6 +58,8 @@ pub(super) struct RunningRequest {
     pub idle_in_transaction_ms: u32,
     /// Set for a long read that a freeze lets finish: the round that confirms all of its output.
     pub late_read_round: Option<Round>,
+    /// False only if the log has no commit of it.
+    pub has_commit: bool,
 }
 
 impl Session {

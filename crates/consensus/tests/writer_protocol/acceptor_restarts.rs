@@ -8,6 +8,7 @@ use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::compute_control::WriterCommand;
 use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::handoff::CandidateMessage;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::{DatabaseId, HandoffId, Revision, SessionStatePolicy, Term};
 
 use crate::handoff::PAST_ELECTION_TIMEOUT;
@@ -163,7 +164,9 @@ fn lose_candidate_and_restart_acceptor(has_committed: bool) -> Cluster {
         let acceptor = cluster.acceptors[0].clone();
         cluster.down_acceptor = Some("b".into());
         cluster.deliver_final_state();
-        cluster.hosts[NEW].writer.append_record("record".into());
+        cluster.hosts[NEW]
+            .writer
+            .append_record("record".into(), &RecordOrigin::Internal);
         cluster.run_until_idle();
         assert!(cluster.hosts[NEW].writer.get_commit_lsn() > writer.get_commit_lsn());
         cluster.hosts[NEW].writer.fail("its node died".into());

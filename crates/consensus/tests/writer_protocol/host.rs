@@ -1,15 +1,17 @@
 //! A stand-in for compute nodes: it performs writers' actions and records what leaves them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_consensus::log::{AcceptorLog, LogMetadata, Reply as AcceptorReply};
+use tenure_consensus::log::{AcceptorLog, JournalEntry, LogMetadata, Reply as AcceptorReply};
 use tenure_consensus::writer::{Action, Execution, LinkId, Timestamp, Writer};
-use tenure_protocol::messages::append::AcceptorMessage;
+use tenure_protocol::messages::append::{AcceptorMessage, ProposerMessage};
 use tenure_protocol::messages::compute_control::*;
 use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::handoff::FinalState;
 use tenure_protocol::messages::session::*;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::{
     PragmaSet, Reply, Request, SessionState, SnapshotId, StateId, Timeouts,
 };
@@ -144,9 +146,10 @@ impl Host {
             .count()
     }
 
-    fn append_record(&mut self) {
+    pub fn append_record(&mut self, origin: RecordOrigin) {
         self.head_lsn = self.head_lsn.next();
-        self.writer.append_record(Bytes::from_static(b"record"));
+        self.writer
+            .append_record(Bytes::from_static(b"record"), &origin);
     }
 
     fn execute_request(&mut self, session: SessionId, mut state: SessionState, now: Timestamp) {
@@ -158,7 +161,7 @@ impl Host {
             Work::Read | Work::ReadOldData | Work::ReadSnapshot | Work::WaitForLock => {}
             Work::Write | Work::Commit => {
                 state.transaction = None;
-                self.append_record();
+                self.append_record(RecordOrigin::Commit(vec![session]));
             }
             Work::BeginWrite | Work::BeginRead | Work::LongRead => state.transaction = Some(id),
             Work::Update | Work::UpdateReturning => state.step_count += 1,
@@ -232,7 +235,11 @@ pub struct Cluster {
     pub lock_timeout: Duration,
     pub hosts: Vec<Host>,
     pub acceptors: Vec<(NodeId, AcceptorLog)>,
+    records: BTreeMap<(NodeId, Lsn), Bytes>,
     pub down_acceptor: Option<NodeId>,
+    /// The messages to acceptors for which this returns true are lost.
+    pub is_message_lost: fn(&str, &ProposerMessage) -> bool,
+    pub version: ClusterVersion,
     /// While this is set, acceptors only confirm rounds, and their acknowledgements collect here.
     pub unsynced_replies: Option<Vec<(NodeId, AcceptorMessage)>>,
     pub now: Timestamp,
@@ -245,6 +252,10 @@ pub struct Cluster {
 impl Cluster {
     /// Wakes a writer, and opens sessions 1 and 2 on it.
     pub fn start() -> Self {
+        Self::start_with_version(ClusterVersion::NEWEST)
+    }
+
+    pub fn start_with_version(version: ClusterVersion) -> Self {
         let create_log = |peer: Peer| {
             (
                 peer.id,
@@ -260,7 +271,10 @@ impl Cluster {
             lock_timeout: LOCK_TIMEOUT,
             hosts: Vec::new(),
             acceptors,
+            records: BTreeMap::new(),
             down_acceptor: None,
+            is_message_lost: |_, _| false,
+            version,
             unsynced_replies: None,
             now: Timestamp::ZERO,
             step_count: 0,
@@ -329,8 +343,10 @@ impl Cluster {
             },
             start,
         };
+        let mut writer = Writer::new(spec);
+        writer.set_cluster_version(self.version);
         self.hosts.push(Host {
-            writer: Writer::new(spec),
+            writer,
             head_lsn: Lsn::ZERO,
             gateway_messages: Vec::new(),
             controller_calls: Vec::new(),
@@ -566,15 +582,33 @@ impl Cluster {
             }
             Action::SendToAcceptor(..) if host.is_partitioned => host.delayed.push(action),
             Action::SendToAcceptor(id, _) if self.down_acceptor.as_ref() == Some(&id) => {}
+            Action::SendToAcceptor(id, message)
+                if (self.is_message_lost)(id.as_str(), &message) => {}
             Action::SendToAcceptor(id, message) => {
                 let (_, log) = self
                     .acceptors
                     .iter_mut()
                     .find(|(acceptor, _)| *acceptor == id)
                     .unwrap();
-                if let Some(AcceptorReply::Message(reply)) =
-                    log.handle_message(message).unwrap().reply
+                let output = log.handle_message(message).unwrap();
+                if let Some(JournalEntry::Append {
+                    after_lsn, records, ..
+                }) = output.entry
                 {
+                    let keys = (after_lsn.0 + 1..).map(|lsn| (id.clone(), Lsn(lsn)));
+                    self.records.extend(keys.zip(records));
+                }
+                let reply = output.reply.map(|reply| match reply {
+                    AcceptorReply::Message(message) => message,
+                    AcceptorReply::Records {
+                        term, after_lsn, ..
+                    } => AcceptorMessage::Records {
+                        term,
+                        after_lsn,
+                        records: vec![self.records[&(id.clone(), after_lsn.next())].clone()],
+                    },
+                });
+                if let Some(reply) = reply {
                     let reply = match (&mut self.unsynced_replies, reply) {
                         (Some(replies), reply @ AcceptorMessage::Acknowledge(it)) => {
                             replies.push((id.clone(), reply));
@@ -603,7 +637,9 @@ impl Cluster {
             Action::FreezeEngine => host.freeze_engine(self.now),
             Action::InstallTransaction(session, _) => host.installed_sessions.push(session),
             Action::CloseEngine => host.is_engine_closed = true,
-            Action::AppendThawRecord | Action::DiscardStagedRecords => host.append_record(),
+            Action::AppendThawRecord | Action::DiscardStagedRecords => {
+                host.append_record(RecordOrigin::Internal)
+            }
             Action::SendFinalState(state) => host.final_state = Some(*state),
             Action::ReleasePredecessor(route) => {
                 self.hosts[OLD].writer.handle_candidate_serving(route)

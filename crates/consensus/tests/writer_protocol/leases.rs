@@ -3,6 +3,7 @@ use std::time::Duration;
 use tenure_protocol::messages::compute_control::{ComputeResponse, WriterCommand};
 use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::session::*;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::{HandoffId, Lsn, SqlState};
 
 use crate::host::*;
@@ -70,7 +71,9 @@ fn record_after_a_stop_does_not_extend_the_log() {
     cluster.send_message(OLD, GatewayMessage::Detach);
     let expected = ComputeResponse::Stopped { final_lsn: Lsn(0) };
     assert_eq!(cluster.run_command(OLD, STOP), expected);
-    cluster.hosts[OLD].writer.append_record("discard".into());
+    cluster.hosts[OLD]
+        .writer
+        .append_record("discard".into(), &RecordOrigin::Internal);
     cluster.run_until_idle();
     assert_eq!(cluster.run_command(OLD, STOP), expected);
 }

@@ -6,6 +6,7 @@ mod feed;
 mod handoff;
 mod host;
 mod leases;
+mod outcomes;
 mod output_gate;
 mod quiescence;
 mod stalls;

@@ -6,6 +6,7 @@ use tenure_protocol::messages::session::{
     GatewayMessage, Notice, RequestId, SessionCommand, WriterMessage,
 };
 use tenure_protocol::notification::{NotificationBatch, NotificationRead};
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::{Request, SessionState, StateId};
 use tenure_protocol::{Lsn, Term, WriterId};
 
@@ -72,7 +73,7 @@ fn priority_request_and_its_append_overtake_queued_requests() {
     assert_eq!(writer.take_priority_requests(|_| false), []);
     let requests = writer.take_priority_requests(|_| true);
     assert!(requests.iter().map(|it| it.0).eq([build_session(1)]));
-    writer.append_record("record".into());
+    writer.append_record("record".into(), &RecordOrigin::Internal);
     let appends = writer.take_appends(now);
     assert!(appends.len() >= 2);
     assert!(
@@ -208,7 +209,7 @@ fn writer_without_a_majority_gives_up_instead_of_holding_replies_forever() {
 fn writer_gives_up_on_a_staged_record_that_has_no_reply_yet() {
     let mut cluster = Cluster::start();
     cluster.hosts[OLD].is_partitioned = true;
-    (cluster.hosts[OLD].writer).append_record("staged".into());
+    (cluster.hosts[OLD].writer).append_record("staged".into(), &RecordOrigin::Internal);
     assert_eq!(cluster.execute_request(OLD, 1, Work::WaitForLock), None);
     cluster.advance_time(Duration::from_secs(9));
     assert!(!cluster.hosts[OLD].has_exited);

@@ -19,6 +19,7 @@ use rand::{RngExt, SeedableRng};
 use tenure_engine::{
     CachingAllocator, Database, DatabaseConfig, OutputSink, Storage, get_thread_time,
 };
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::{PageNumber, StartupImage};
 use tenure_protocol::statement::{
     Execution, Output, Reply, Request, SessionState, Step, Timeouts, TransactionMode,
@@ -62,7 +63,7 @@ impl Storage for CountingStorage {
         panic!("pages {numbers:?} were evicted")
     }
 
-    fn append_record(&self, record: Bytes) {
+    fn append_record(&self, record: Bytes, _: RecordOrigin) {
         self.log_size.update(|size| size + record.len());
     }
 

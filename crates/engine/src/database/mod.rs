@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tenure_pages::{PageCache, PageStore, Storage};
 use tenure_protocol::notification::NotificationRead;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::Request;
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
@@ -300,7 +301,9 @@ impl Database {
 
     /// Appends a record that changes nothing, and returns its LSN. It needs no write lock.
     pub fn append_empty_record(&self) -> Lsn {
-        self.shared.store.append_empty_record();
+        self.shared
+            .store
+            .append_empty_record(RecordOrigin::Internal);
         self.get_head_lsn()
     }
 

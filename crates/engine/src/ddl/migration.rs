@@ -23,7 +23,7 @@ use crate::state::{DatabaseState, SessionSlot};
 use crate::{Database, OutputSink};
 
 /// No gateway has this incarnation.
-const MIGRATION_SESSION: SessionId = SessionId {
+pub const MIGRATION_SESSION: SessionId = SessionId {
     gateway: Revision(0),
     sequence: u64::MAX,
 };

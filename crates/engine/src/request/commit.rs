@@ -3,6 +3,7 @@
 //! One that has written nothing is serialized at its snapshot. Any other is serialized at its commit: its
 //! locks have kept the keys that it writes unchanged, and under `SERIALIZABLE` its reads are validated.
 
+use std::cell::Cell;
 use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tenure_pages::HEADER_PAGE;
 use tenure_protocol::SqlError;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::Execution;
 use tenure_runtime::memory::free_memory;
 use tenure_sql::schema::Namespace;
@@ -20,6 +22,7 @@ use super::commit_queue::{is_backlog, try_commit_in_queue};
 use super::notifications::{check_channel_actions, publish_channel_actions};
 use super::reordering::ReorderedCommit;
 use crate::connection::Connection;
+use crate::ddl::migration::MIGRATION_SESSION;
 use crate::ddl::oids::keep_oid_floor;
 use crate::execution::{run_command, start_statement};
 use crate::sequences::SequenceHighWaterMarks;
@@ -45,6 +48,15 @@ pub enum CommitOutcome {
     Conflict,
 }
 
+/// Keeps a commit without a record from lending its origin to a later record.
+struct RecordOriginGuard<'a>(&'a Cell<RecordOrigin>);
+
+impl Drop for RecordOriginGuard<'_> {
+    fn drop(&mut self) {
+        self.0.take();
+    }
+}
+
 /// Fires the deferred triggers and runs the deferred checks. Any error but a suspension must end the transaction.
 pub async fn run_deferred_work(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
     let context = scope.context;
@@ -68,11 +80,20 @@ pub async fn run_deferred_work(scope: &mut TransactionScope<'_>) -> Result<(), S
 }
 
 /// Any error but a suspension must end the transaction. Nothing can fail after the commit has taken effect.
+/// `is_partial` says that a failed autocommit statement keeps its earlier writes, so its client is not told that it committed.
 pub async fn commit_transaction(
     scope: &mut TransactionScope<'_>,
+    is_partial: bool,
 ) -> Result<CommitOutcome, SqlError> {
     let context = scope.context;
     run_deferred_work(scope).await?;
+    let origin = match context.session {
+        MIGRATION_SESSION => RecordOrigin::Internal,
+        _ if is_partial => RecordOrigin::FailedStatement,
+        session => RecordOrigin::Commit(vec![session]),
+    };
+    context.task.record_origin.set(origin);
+    let _origin_guard = RecordOriginGuard(&context.task.record_origin);
     let has_channel_action = !scope.transaction.channel_actions.is_empty();
     if has_channel_action {
         check_channel_actions(scope)?;
@@ -92,7 +113,6 @@ pub async fn commit_transaction(
             context.task.record_irreversible_effect()?;
         }
     }
-    let base_lsn = context.shared.store.get_head().lsn;
     let mut outcome = CommitOutcome::Committed;
     if let Some(page_changes) =
         (scope.transaction.page_writes.as_ref()).map(|it| it.changes.clone())
@@ -103,7 +123,7 @@ pub async fn commit_transaction(
         }
         Box::pin(commit_pages(scope, &page_changes, &changes)).await?;
     } else if !changes.is_empty() {
-        outcome = commit_buffer(scope, &changes).await?;
+        outcome = commit_buffer(scope, &changes, !is_partial).await?;
     } else if (scope.connection.as_ref()).is_some_and(|it| it.has_uncommitted_temp_objects()) {
         Box::pin(commit_temp_objects(scope)).await?;
     }
@@ -116,7 +136,7 @@ pub async fn commit_transaction(
             .confirm_sequences(&[context.session], SequenceHighWaterMarks::default());
     }
     if outcome == CommitOutcome::Committed && has_channel_action {
-        publish_channel_actions(scope, base_lsn);
+        publish_channel_actions(scope);
     }
     let change_count = changes.len();
     free_memory(changes, change_count);
@@ -167,9 +187,11 @@ pub fn are_all_deletions(changes: &[RowWrite]) -> bool {
                 .all(|it| measure_growth(it, |_| 1) <= 0 && measure_growth(it, Bytes::len) <= 0)
 }
 
+/// The record of a queued commit names its session as committed.
 async fn commit_buffer(
     scope: &mut TransactionScope<'_>,
     changes: &Arc<Vec<RowWrite>>,
+    mut may_join_queue: bool,
 ) -> Result<CommitOutcome, SqlError> {
     let context @ RequestContext {
         shared,
@@ -178,7 +200,6 @@ async fn commit_buffer(
         waiter,
     } = scope.context;
     let (mut miss_count, mut reader_deadline) = (0, None);
-    let mut may_join_queue = true;
     loop {
         context.suspend_if_frozen()?;
         // A wait for the write lock would be hidden from the detection of deadlocks.
@@ -326,7 +347,7 @@ async fn commit_pages(
         task.begin_commit()?;
         connection.commit_sqlite_transaction()?;
         let base = shared.store.get_head();
-        snapshot.publish_commit(prepared_commit)?;
+        snapshot.publish_commit(prepared_commit, || task.record_origin.take())?;
         task.context.oid_floor.is_unlogged.set(false);
         confirm_marks(context, marks);
         let head = shared.store.get_head();

@@ -9,6 +9,7 @@ use std::task::{Context, Waker};
 
 use futures::FutureExt;
 use tenure_pages::Version;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::{Request, SessionState, Step};
 use tenure_protocol::{Lsn, SessionId};
 use tenure_transaction::{ReadSet, RowWrite};
@@ -102,6 +103,8 @@ impl CommitBatch {
         task.usage.can_yield = false;
         (task.ignores_size_limit).set(task.get_max_size_bytes().is_none() || self.only_deletes());
         task.set_miss_deferral(true);
+        task.record_origin
+            .set(RecordOrigin::Commit(self.list_sessions()));
         connection.view.allow_writes();
         let changes = self.list_changes();
         let result =

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tenure_pages::{RemoteCommit, Snapshot};
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::{Revision, SessionId, SqlError};
 use tenure_transaction::{ReadSet, RowWrite};
 
@@ -147,7 +148,7 @@ async fn commit_batch(
     let is_committed = is_queue_open(shared)
         && members.iter().all(is_running)
         && match remote_commit.filter(|_| !has_index_change(shared)) {
-            Some(commit) => publish_remote_commit(shared, commit),
+            Some(commit) => publish_remote_commit(shared, &batch, commit),
             None => apply_with_idle_connection(shared, &batch, &marks),
         };
     if !is_committed {
@@ -228,8 +229,13 @@ async fn prepare_on_executor(
     .await
 }
 
-fn publish_remote_commit(shared: &DatabaseState, commit: RemoteCommit) -> bool {
-    let is_published = shared.store.publish_remote_commit(commit).is_ok();
+fn publish_remote_commit(
+    shared: &DatabaseState,
+    batch: &CommitBatch,
+    commit: RemoteCommit,
+) -> bool {
+    let origin = RecordOrigin::Commit(batch.list_sessions());
+    let is_published = shared.store.publish_remote_commit(commit, origin).is_ok();
     debug_assert!(is_published, "the head has changed under the write lock");
     (shared.executor_batch_count).update(|count| count + u64::from(is_published));
     is_published

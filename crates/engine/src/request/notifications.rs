@@ -1,8 +1,9 @@
 //! Applies the `LISTEN`, `UNLISTEN` and `NOTIFY` of a transaction at its commit.
 
 use tenure_protocol::notification::NOTIFICATION_VERSION;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::SessionState;
-use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_protocol::{SqlError, SqlState};
 use tenure_transaction::MAX_CHANNEL_COUNT;
 
 use crate::statement::scope::TransactionScope;
@@ -30,13 +31,16 @@ pub fn check_channel_actions(scope: &TransactionScope<'_>) -> Result<(), SqlErro
     }
 }
 
-/// Directly follows the commit, which started at `base_lsn`.
-pub fn publish_channel_actions(scope: &mut TransactionScope<'_>, base_lsn: Lsn) {
+/// Directly follows the commit.
+pub fn publish_channel_actions(scope: &mut TransactionScope<'_>) {
     let (shared, state) = (scope.context.shared, &scope.context.task.environment.state);
     // After a failed handoff, a record of the successor keeps the predecessor from resuming with its outdated queue.
     // Another session's staged record does that too.
-    if shared.store.get_head().lsn == base_lsn && !shared.store.is_head_staged() {
-        shared.store.append_empty_record();
+    match scope.context.task.record_origin.take() {
+        // The commit's own record has taken it.
+        RecordOrigin::Unknown => {}
+        _ if shared.store.is_head_staged() => shared.store.storage.report_unlogged_commit(),
+        origin => shared.store.append_empty_record(origin),
     }
     let listener = shared.notifications.borrow_mut().commit_actions(
         scope.context.session,

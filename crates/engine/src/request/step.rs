@@ -165,7 +165,7 @@ async fn run_control_step(
         Step::RollbackToSavepoint(name) => {
             roll_back_to_savepoint(scope, find_savepoint(scope, name)?)
         }
-        Step::Commit => match commit_transaction(scope).await? {
+        Step::Commit => match commit_transaction(scope, false).await? {
             CommitOutcome::Committed => Ok(()),
             CommitOutcome::Conflict => Err(abort_for_conflict(scope)),
         },
@@ -340,7 +340,8 @@ async fn run_and_autocommit(
         {
             return Err(error.clone());
         } else if !context.task.progress.is_writing.get() && !has_inconsistent_reads(scope)
-            || Box::pin(commit_transaction(scope)).await? == CommitOutcome::Committed
+            || Box::pin(commit_transaction(scope, statement.portal.is_err())).await?
+                == CommitOutcome::Committed
         {
             // Its client may be slow to read the rows.
             scope.transaction.page_writes = None;

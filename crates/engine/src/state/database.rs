@@ -5,6 +5,7 @@ use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
 use tenure_pages::{PageStore, Version};
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::{PragmaSet, SchemaId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SessionId};
 use tenure_runtime::memory::Reservation;
@@ -206,7 +207,7 @@ impl DatabaseState {
                 return None;
             }
             // As in PostgreSQL, an update conflicts with `REPEATABLE READ` even if it changes no value.
-            self.store.append_empty_record();
+            self.store.append_empty_record(RecordOrigin::Internal);
             lsn = self.store.get_head().lsn;
         }
         self.trim_commit_index(base);

@@ -7,6 +7,7 @@
 use std::rc::Rc;
 
 use tenure_pages::Snapshot;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::SessionState;
 use tenure_protocol::{Revision, SessionId, SqlError};
 use tenure_runtime::task::is_suspension_error;
@@ -143,7 +144,7 @@ async fn try_log_marks(
             .iter_pages()
             .map(|(number, _)| *number),
     );
-    snapshot.publish_commit(commit)?;
+    snapshot.publish_commit(commit, || RecordOrigin::Internal)?;
     shared.last_mark_lsn.set(shared.store.get_head().lsn);
     sequences.counters.confirm_marks(marks);
     Ok(true)

@@ -18,6 +18,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tenure_pages::RemotePages;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::SessionState;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::task::{CallbackFailure, ResourceUsage, TaskControl, create_stop_error};
@@ -47,6 +48,8 @@ pub struct Task {
     pub ignores_size_limit: Cell<bool>,
     /// Runs in each [`Self::begin_commit`]. No other request runs between the last one and the commit.
     pub commit_check: RefCell<Option<CommitCheck>>,
+    /// That of the next record that the task commits, which takes it.
+    pub record_origin: Cell<RecordOrigin>,
     pub placement: StepPlacement,
     /// Present on a worker thread.
     pub remote_pages: Option<Rc<RemotePages>>,
@@ -73,6 +76,7 @@ impl Task {
             is_login_read_only: state.is_login_read_only,
             ignores_size_limit: Cell::new(false),
             commit_check: RefCell::default(),
+            record_origin: Cell::default(),
             placement: StepPlacement::default(),
             remote_pages: None,
             misses: MissDeferral::default(),

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use tenure_pages::{PageMiss, PageTask, RemotePages};
 use tenure_protocol::SqlError;
 use tenure_protocol::messages::compute_control::CommitProgress;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_runtime::spill_file::SpillSpace;
 use tokio::time::Instant;
 
@@ -46,6 +47,10 @@ impl PageTask for Task {
 
     fn postpone_commit(&self) {
         Task::postpone_commit(self);
+    }
+
+    fn take_record_origin(&self) -> RecordOrigin {
+        self.record_origin.take()
     }
 
     fn record_page_wait(&self, started_at: Instant) {

@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tenure_pages::Storage;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_transaction::{Key, Read, ReadSet, RowWrite, TreeId, TreeSchema, WriteBuffer};
@@ -30,7 +31,7 @@ impl Storage for NoStorage {
         Box::pin(async { Err(create_access_error("a fetch")) })
     }
 
-    fn append_record(&self, _: Bytes) {
+    fn append_record(&self, _: Bytes, _: RecordOrigin) {
         unreachable!("a worker opens no view for writing");
     }
 

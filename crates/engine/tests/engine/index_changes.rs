@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use tenure_engine::{BlockReason, DatabaseConfig, Limits, Storage};
 use tenure_protocol::SqlState;
 use tenure_protocol::messages::compute_control::{IndexPhase, IndexProgress};
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::PAGE_SIZE;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -319,7 +320,7 @@ async fn every_state_of_a_build_is_valid_and_its_pages_are_reused() {
     assert!(records.len() > first_index + 10);
     let storage = MemoryStorage::default();
     for (index, record) in records[..records.len() - 1].iter().enumerate() {
-        storage.append_record(record.clone());
+        storage.append_record(record.clone(), RecordOrigin::Internal);
         if index >= first_index {
             let [mut client] = Fixture::open(storage.replay(), create_config(1000)).connect();
             let sql = format!(

@@ -310,6 +310,8 @@ async fn notification_neither_waits_for_a_staged_commit_nor_discards_it() {
             _ = notifier.query("LISTEN jobs;; NOTIFY jobs") => {}
             _ = request.as_mut() => panic!("the commit has passed max_staging_lsn"),
         }
+        let expected_count = if record_count > 0 { 2 } else { 0 };
+        assert_eq!(fixture.storage.unlogged_commit_count.get(), expected_count);
         fixture.storage.max_staging_lsn.set(None);
         request.await;
         assert_sum(&fixture, ROW_COUNT).await;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tenure_engine::{DatabaseConfig, STORED_FORMS_FIELD, Storage};
 use tenure_protocol::SqlState;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::record::RecordBuilder;
 use tenure_sql::schema::STORED_FORMS_STAMP;
@@ -42,7 +43,7 @@ pub fn open_file(file: &[u8]) -> Fixture {
     for (page, number) in pages.iter().zip(1..) {
         builder.add_page(number, None, page);
     }
-    storage.append_record(builder.finish());
+    storage.append_record(builder.finish(), RecordOrigin::Internal);
     Fixture::open(storage, DatabaseConfig::default())
 }
 

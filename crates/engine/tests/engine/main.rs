@@ -77,6 +77,7 @@ mod predictions;
 mod private_pages;
 mod privileges;
 mod ranking;
+mod record_origins;
 mod reopened_cursors;
 mod replaced_functions;
 mod restrictions;

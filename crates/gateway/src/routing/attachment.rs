@@ -183,6 +183,7 @@ impl Router {
         }
         // The `Attach` closes any session whose `Open` is unanswered, so that `Open` is repeated.
         self.send_unanswered_opens(now);
+        self.send_outcome_queries(now);
         self.schedule_timeout(now + STALL_TIMEOUT);
     }
 

@@ -7,6 +7,7 @@ use tenure_protocol::messages::session::{
     GatewayMessage, Pins, RequestId, SessionCommand, SessionResponse, TransactionVersion,
 };
 use tenure_protocol::notification::NotificationRead;
+use tenure_protocol::outcome::{OutcomeQuery, RequestOutcome};
 use tenure_protocol::statement::{PragmaSet, Reply, Request, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
@@ -48,11 +49,16 @@ pub(super) struct Command {
     submission_index: u64,
     /// The result of the steps that ran before a handoff suspended the request.
     pub earlier_result: Option<Box<Reply>>,
+    /// One of those steps may have committed a transaction.
+    pub has_earlier_commit: bool,
     pub delivered_steps: DeliveredSteps,
     /// The writer has handed off and will still answer, so the request is a late read.
     pub is_answer_promised: bool,
     pub sent_at: Duration,
     pub may_commit: bool,
+    /// Describes the latest transmission, if it may commit and its writer has stated the end of its log.
+    pub outcome_query: Option<OutcomeQuery>,
+    pub outcome: RequestOutcome,
     /// Its transaction may outlast its error.
     pub may_have_savepoint: bool,
     /// Its first `Commit` may confirm a temp object or a listener.
@@ -79,8 +85,10 @@ pub(super) enum Stage {
     Held,
     Sent(Recipient),
     /// No answer will come, and the request may still commit. Its error waits until it no longer
-    /// can, so that a client which then checks the outcome finds the final one.
-    Unresolved,
+    /// can, and a writer has looked it up in the log.
+    Unresolved {
+        since: Duration,
+    },
 }
 
 impl Session {
@@ -113,7 +121,7 @@ impl Session {
     pub fn get_recipient(&self) -> Option<&Recipient> {
         match &self.command.as_ref()?.stage {
             Stage::Sent(recipient) => Some(recipient),
-            Stage::Held | Stage::Unresolved => None,
+            Stage::Held | Stage::Unresolved { .. } => None,
         }
     }
 }
@@ -147,9 +155,11 @@ impl Router {
     }
 
     /// Adds a session whose lease the gateway's previous process holds. Its next request takes that over.
+    /// `request_id` is the last one that it used there, which the log may name.
     pub fn adopt_session(
         &mut self,
         id: SessionId,
+        request_id: RequestId,
         pins: Pins,
         transaction: Option<TransactionVersion>,
     ) {
@@ -157,6 +167,7 @@ impl Router {
             has_lease: true,
             pins,
             transaction,
+            request_id,
             ..Session::new()
         };
         self.sessions.insert(id, session);
@@ -418,10 +429,13 @@ impl Router {
             envelope: Arc::new((WriterId::ZERO, GatewayMessage::Session(id, command))),
             submission_index: self.submission_count,
             earlier_result: None,
+            has_earlier_commit: false,
             delivered_steps: DeliveredSteps::default(),
             is_answer_promised: false,
             sent_at: now,
             may_commit: false,
+            outcome_query: None,
+            outcome: RequestOutcome::Unknown,
             may_have_savepoint: false,
             may_commit_state: false,
             is_cancelable: false,
@@ -464,6 +478,14 @@ impl Router {
             self.held.remove(&command.submission_index);
             command.hold_budget = deadline.unwrap_or(now).saturating_sub(now);
             command.deadline = deadline.filter(|_| !session.has_lease);
+            command.outcome_query = (self.log_end.zip(self.attachment.as_ref()))
+                .filter(|((writer, _), _)| command.may_commit && *writer == recipient.writer)
+                .map(|((writer, after_lsn), attachment)| OutcomeQuery {
+                    id: session.request_id,
+                    writer,
+                    term: attachment.route.term,
+                    after_lsn,
+                });
             command.stage = Stage::Sent(recipient);
             (command.sent_at, command.is_answer_promised) = (now, false);
             if command.interrupt.is_some() && session.has_lease {

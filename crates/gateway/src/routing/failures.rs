@@ -2,7 +2,7 @@
 //!
 //! | The command | Error |
 //! | --- | --- |
-//! | was sent, or partly run, and may have committed | `08007` |
+//! | was sent, or partly run, and may have committed | `08007`, or `40001` once a writer finds no commit of it |
 //! | was sent, and may have changed the advisory locks of a session that has some | FATAL `57P02` |
 //! | may have confirmed a temp object, an advisory lock or a `LISTEN` in a partial result | FATAL `57P02` |
 //! | was sent and cannot have committed, or continues a transaction that has ended | `40001` |
@@ -14,33 +14,33 @@ use tenure_protocol::messages::session::{GatewayMessage, SessionCommand};
 use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::commands::{Command, Stage};
-use super::timeouts::{RESOLUTION_TIMEOUT, SUPERSEDED_TIMEOUT};
+use super::timeouts::SUPERSEDED_TIMEOUT;
 use super::{Recipient, Router};
+
+pub(super) const ROLLBACK_MESSAGE: &str =
+    "the transaction was rolled back because its writer was lost";
 
 impl Router {
     /// Stops waiting for the commands at the writers that satisfy `is_lost`.
     pub(super) fn abandon_requests(&mut self, is_lost: impl Fn(&Recipient) -> bool, now: Duration) {
         let current_writer = self.get_writer();
         for id in self.find_sessions(|it| it.get_recipient().is_some_and(&is_lost)) {
-            let Some(session) = self.sessions.get_mut(&id) else {
+            let Some(session) = self.sessions.get(&id) else {
                 continue;
             };
             let is_fenced = session.get_recipient().map(|at| at.writer) != current_writer;
-            match &mut session.command {
+            match &session.command {
                 _ if !session.has_lease => self.hold_command(id, now),
-                Some(command) if command.may_commit && !is_fenced => {
-                    command.stage = Stage::Unresolved;
-                    session.transaction = None;
-                    command.deadline = Some(now + RESOLUTION_TIMEOUT);
-                }
+                Some(command) if command.may_commit && !is_fenced => self.mark_unresolved(id, now),
                 _ => self.fail_command(id, now),
             }
         }
     }
 
-    /// Reports `08007` for the unresolved requests, none of which can commit any more.
+    /// Reports `08007` for the unresolved requests that no writer can look up. None can commit any more.
     pub(super) fn fail_unresolved_requests(&mut self, now: Duration) {
-        let is_unresolved = |command: &Command| command.stage == Stage::Unresolved;
+        let is_unresolved =
+            |command: &Command| command.is_unresolved() && command.outcome_query.is_none();
         for id in self.find_sessions(|it| it.command.as_ref().is_some_and(is_unresolved)) {
             self.deliver_failure(id, create_unknown_outcome_error(), now);
         }
@@ -86,11 +86,7 @@ impl Router {
         }
         let error = match command.stage {
             Stage::Held if session.transaction.is_none() => create_no_writer_error(),
-            _ => SqlError::new(
-                SqlState::SERIALIZATION_FAILURE,
-                "the transaction was rolled back because its writer was lost",
-            )
-            .with_hint("Retry the transaction."),
+            _ => create_rollback_error(),
         };
         // A superseded writer that is only slow would wait for ever to send the rest of a result.
         let is_expired = command.deadline.is_some_and(|at| at <= now);
@@ -117,7 +113,8 @@ impl Router {
         }
     }
 
-    /// Ends a command and its transaction with `error`, unless the command may have committed.
+    /// Ends a command and its transaction with `error`, unless the command may have committed. The
+    /// current writer is first asked about one that an earlier writer received.
     pub(super) fn abandon_command(&mut self, id: SessionId, error: SqlError, now: Duration) {
         let session = &self.sessions[&id];
         let is_sent = session.get_recipient().is_some();
@@ -131,16 +128,24 @@ impl Router {
             );
         }
         let may_have_lock = is_sent && session.may_have_advisory_lock();
-        let error = match (session.command.as_ref()).is_some_and(Command::may_have_committed) {
-            true => create_unknown_outcome_error(),
-            false => error,
-        };
+        let command = session.command.as_ref();
+        let is_resolvable = is_sent
+            && (command.and_then(|it| it.outcome_query))
+                .is_some_and(|it| Some(it.writer) != self.get_writer());
+        let error = command
+            .and_then(Command::find_commit_error)
+            .unwrap_or(error);
         let may_have_transaction =
             session.transaction.is_some() || session.get_recipient().is_some();
         self.sessions
             .entry(id)
             .and_modify(|session| session.transaction = None);
-        self.deliver_failure(id, error, now);
+        if is_resolvable {
+            self.mark_unresolved(id, now);
+            self.send_outcome_query(id, now);
+        } else {
+            self.deliver_failure(id, error, now);
+        }
         if may_have_transaction && self.has_session(id) {
             self.state_transaction(id);
             // An `UNLISTEN` of the request may have removed the listener together with its read.
@@ -152,10 +157,9 @@ impl Router {
     }
 }
 
-impl Command {
-    pub(super) fn may_have_committed(&self) -> bool {
-        self.may_commit && (self.stage != Stage::Held || self.earlier_result.is_some())
-    }
+pub(super) fn create_rollback_error() -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, ROLLBACK_MESSAGE)
+        .with_hint("Retry the transaction.")
 }
 
 fn create_no_writer_error() -> SqlError {

@@ -67,11 +67,11 @@ impl Router {
         };
         let hold_deadline = command.since + first_answer.hold_budget;
         let (sent_at, checked_at) = (command.sent_at, first_answer.checked_at);
-        if command.may_have_committed() || command.is_answer_promised {
+        if command.find_commit_error().is_some() || command.is_answer_promised {
             return;
         }
         let deadline = match (&command.stage, checked_at.filter(|time| *time > sent_at)) {
-            (Stage::Held | Stage::Unresolved, _) => hold_deadline,
+            (Stage::Held | Stage::Unresolved { .. }, _) => hold_deadline,
             (Stage::Sent(_), Some(time)) => {
                 (hold_deadline + CHECK_MARGIN).max(time + CHECK_MARGIN - MIN_RUN_TIME)
             }

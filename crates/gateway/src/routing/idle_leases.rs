@@ -20,7 +20,7 @@ const MAX_RELEASE_DELAY: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ReleasedSession {
     pub pins: Pins,
-    request_id: RequestId,
+    pub request_id: RequestId,
     is_lease_retained: bool,
 }
 
@@ -65,10 +65,16 @@ impl Router {
     }
 
     /// Adds a session that released its lease in the gateway's previous process.
-    pub fn adopt_released_session(&mut self, id: SessionId, pins: Pins, route: Option<Route>) {
+    pub fn adopt_released_session(
+        &mut self,
+        id: SessionId,
+        request_id: RequestId,
+        pins: Pins,
+        route: Option<Route>,
+    ) {
         let session = ReleasedSession {
             pins,
-            request_id: RequestId(0),
+            request_id,
             is_lease_retained: false,
         };
         self.released_sessions.insert(id, session);

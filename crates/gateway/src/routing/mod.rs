@@ -12,8 +12,8 @@
 //! - A request that may have committed fails with `08007`, and never with a retryable error.
 //!
 //! `attachment` follows the writer, `commands` follows each session's command, `resumption` carries
-//! it through a handoff, `failures` chooses its error, `termination` ends a session, `idle_leases` lets one
-//! outlast its lease, and `timeouts` bounds every wait.
+//! it through a handoff, `failures` chooses its error, `outcomes` finds out whether it committed,
+//! `termination` ends a session, `idle_leases` lets one outlast its lease, and `timeouts` bounds every wait.
 
 mod advisory_locks;
 mod attachment;
@@ -23,6 +23,7 @@ mod first_answer;
 mod idle_leases;
 mod interrupts;
 mod notifications;
+mod outcomes;
 mod partial_results;
 mod pending_writer;
 mod quiescence;
@@ -35,11 +36,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tenure_protocol::messages::session::{GatewayMessage, LeaseHolder, Pins, WriterMessage};
+use tenure_protocol::messages::session::{
+    GatewayMessage, LeaseHolder, Pins, RequestId, WriterMessage,
+};
 use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::statement::{Output, Reply};
 use tenure_protocol::{
-    GatewaySettings, Route, SessionId, SqlError, SqlState, Term, WriterId, WriterLocation,
+    GatewaySettings, Lsn, Route, SessionId, SqlError, SqlState, Term, WriterId, WriterLocation,
 };
 use tenure_rpc::Endpoint;
 
@@ -48,6 +51,7 @@ use self::commands::Session;
 pub(crate) use self::failures::create_unknown_outcome_error;
 use self::idle_leases::ReleasedSession;
 pub(crate) use self::interrupts::create_cancel_error;
+pub(crate) use self::outcomes::find_outcome_label;
 use self::pending_writer::PendingWriter;
 use self::quiescence::Quiescence;
 use self::timeouts::Backoff;
@@ -110,6 +114,8 @@ pub struct Router {
     writer_with_old_link: Option<WriterId>,
     /// As the current writer, or else its predecessor, last stated them.
     settings: GatewaySettings,
+    /// The newest end of its log that the current writer or its successor has stated.
+    log_end: Option<(WriterId, Lsn)>,
     is_lookup_in_flight: bool,
     lookup_backoff: Backoff,
     /// Until then, only a command causes a lookup.
@@ -140,6 +146,7 @@ impl Router {
             reconnection_deadline: Duration::ZERO,
             writer_with_old_link: None,
             settings: GatewaySettings::default(),
+            log_end: None,
             is_lookup_in_flight: false,
             lookup_backoff: Backoff::LOOKUP,
             idle_lookup_at: Duration::ZERO,
@@ -158,6 +165,10 @@ impl Router {
             }
             WriterMessage::Notifications((session, batch)) => {
                 self.handle_notifications(session, batch)
+            }
+            WriterMessage::LogEnd(log_end) => self.handle_log_end(writer, log_end),
+            WriterMessage::Outcome((request, outcome)) => {
+                self.handle_outcome(request, outcome, now)
             }
             WriterMessage::Terminated(..) | WriterMessage::Settings(_)
                 if self.get_writer() != Some(writer) => {}
@@ -223,6 +234,13 @@ impl Router {
     pub fn get_pins(&self, id: SessionId) -> Pins {
         (self.sessions.get(&id).map(|it| it.pins))
             .or_else(|| Some(self.released_sessions.get(&id)?.pins))
+            .unwrap_or_default()
+    }
+
+    /// Returns the id of the session's latest transmission.
+    pub fn get_request_id(&self, id: SessionId) -> RequestId {
+        (self.sessions.get(&id).map(|it| it.request_id))
+            .or_else(|| Some(self.released_sessions.get(&id)?.request_id))
             .unwrap_or_default()
     }
 

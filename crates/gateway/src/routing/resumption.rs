@@ -23,6 +23,7 @@ impl Command {
             transaction_image,
         } = suspension;
         self.delivered_steps = Default::default();
+        self.has_earlier_commit |= self.count_commit_steps(resume_step.unwrap_or(usize::MAX)) > 0;
         let (request, image) = self.get_request_mut();
         shorten_statement_timeout(request, run_time);
         let step_count = request.steps.len();

@@ -9,7 +9,7 @@ use tenure_protocol::messages::session::{SessionCommand, SessionResponse};
 use tenure_protocol::{SessionId, SqlError};
 
 use super::commands::{Command, Stage};
-use super::{Action, Delivery, Router, create_unknown_outcome_error};
+use super::{Action, Delivery, Router};
 
 impl Router {
     /// Closes a session with `error`. A request that can still commit is canceled and awaited first.
@@ -58,8 +58,8 @@ impl Router {
             return;
         }
         let command = self.sessions.get(&id).and_then(|it| it.command.as_ref());
-        if command.is_some_and(Command::may_have_committed) {
-            let delivery = Delivery::Failed(create_unknown_outcome_error());
+        if let Some(error) = command.and_then(Command::find_commit_error) {
+            let delivery = Delivery::Failed(error);
             self.actions.push_back(Action::Deliver(id, delivery));
         }
         self.actions

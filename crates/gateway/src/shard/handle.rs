@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::messages::controller::Credentials;
 use tenure_protocol::messages::gateway_control::CancelKey;
-use tenure_protocol::messages::session::{LeaseHolder, Pins, TransactionVersion};
+use tenure_protocol::messages::session::{LeaseHolder, Pins, RequestId, TransactionVersion};
 use tenure_protocol::notification::{NotificationBatch, NotificationRead};
 use tenure_protocol::statement::{Output, Request, SessionState};
 use tenure_protocol::version::{ClusterVersion, FieldSince};
@@ -131,6 +131,8 @@ pub(crate) struct HandleImage {
     is_lease_released: bool,
     #[serde(default, with = "FieldSince::<5>")]
     login: Option<LoginGrant>,
+    #[serde(default, with = "FieldSince::<7>")]
+    request_id: RequestId,
 }
 
 /// Dropping it releases the session's lease.
@@ -165,6 +167,7 @@ impl SessionHandle {
             route: credentials.route,
             login: credentials.login,
             is_lease_released: false,
+            request_id: RequestId::default(),
         };
         let handle = Self::register(shard, &image, counted, limits);
         shard.update_router(handle.database, |router, now| {
@@ -200,9 +203,15 @@ impl SessionHandle {
         let handle = Self::register(shard, &image, counted, limits);
         shard.update_router(handle.database, |router, now| {
             if image.is_lease_released {
-                return router.adopt_released_session(image.id, image.pins, image.route);
+                return router.adopt_released_session(
+                    image.id,
+                    image.request_id,
+                    image.pins,
+                    image.route,
+                );
             }
-            router.adopt_session(image.id, image.pins, TransactionVersion::from_state(state));
+            let transaction = TransactionVersion::from_state(state);
+            router.adopt_session(image.id, image.request_id, image.pins, transaction);
             if let Some(route) = image.route {
                 router.handle_route(route, now);
             }
@@ -269,6 +278,9 @@ impl SessionHandle {
             route: router.and_then(Router::get_route).cloned(),
             login: self.entry.login,
             is_lease_released: self.is_lease_released(),
+            request_id: router
+                .map(|it| it.get_request_id(self.id))
+                .unwrap_or_default(),
         }
     }
 

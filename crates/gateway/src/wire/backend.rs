@@ -148,6 +148,9 @@ pub(crate) fn count_error(error: &SqlError) {
     let state = Some(error.state).filter(|it| it.is_predefined());
     let label = state.unwrap_or(SqlState::RAISE_EXCEPTION).to_string();
     metrics::counter!("tenure_gateway_errors_total", "sqlstate" => label).increment(1);
+    if let Some(outcome) = crate::routing::find_outcome_label(error) {
+        metrics::counter!("tenure_gateway_lost_requests_total", "outcome" => outcome).increment(1);
+    }
 }
 
 pub(crate) fn write_parameter_description(output: &mut Vec<u8>, types: &[TypeOid]) {

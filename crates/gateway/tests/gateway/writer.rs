@@ -174,6 +174,7 @@ impl State {
     ) -> Option<(RequestId, SessionResponse)> {
         let is_serving = matches!(self.notice, Some(Notice::Serving(_)));
         match command {
+            SessionCommand::ResolveOutcome(_) => unreachable!("this writer states no log end"),
             SessionCommand::ReadNotifications(..) => unreachable!("no session listens"),
             SessionCommand::CheckProgress(id) => Some((id, SessionResponse::Running(()))),
             SessionCommand::Open(id) if !is_serving => Some((id, SessionResponse::NotExecuted)),

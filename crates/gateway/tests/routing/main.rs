@@ -3,6 +3,7 @@
 mod advisory_locks;
 mod first_answers;
 mod idle_leases;
+mod outcomes;
 mod partial_results;
 mod pending_writers;
 mod quiescence;

@@ -25,7 +25,7 @@ pub struct Script {
     pub messages: Vec<GatewayMessage>,
     pub deliveries: Vec<Delivery>,
     /// The id of each session's last command at each writer.
-    request_ids: BTreeMap<(u64, u64), RequestId>,
+    pub request_ids: BTreeMap<(u64, u64), RequestId>,
     /// The state in each session's last reply.
     states: BTreeMap<u64, SessionState>,
 }
@@ -234,10 +234,14 @@ impl Script {
     }
 
     pub fn submit_step(&mut self, session: u64, step: Step, may_commit: bool) -> String {
+        self.submit_steps(session, vec![step], may_commit)
+    }
+
+    pub fn submit_steps(&mut self, session: u64, steps: Vec<Step>, may_commit: bool) -> String {
         let request = Request {
             state: *self.states.entry(session).or_default(),
             timeouts: Timeouts::default(),
-            steps: vec![step],
+            steps,
         };
         let id = create_session_id(session);
         (self.router).submit_request(id, request, false, may_commit, self.now);

@@ -117,6 +117,8 @@ impl PageView {
         self.store
             .with_task(|task| task.begin_commit())
             .transpose()?;
-        self.store.publish_commit(commit, pages.into_pages())
+        self.store.publish_commit(commit, pages.into_pages(), || {
+            self.store.take_record_origin()
+        })
     }
 }

@@ -1,6 +1,7 @@
 //! The checks of a transaction's base, which no correct use of a view reaches.
 
 use std::task::{Context, Poll};
+use tenure_protocol::outcome::RecordOrigin;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
@@ -21,7 +22,7 @@ impl Storage for NullStorage {
         Box::pin(std::future::pending())
     }
 
-    fn append_record(&self, _: Bytes) {}
+    fn append_record(&self, _: Bytes, _: RecordOrigin) {}
 
     fn poll_write_capacity(&self, _: &mut Context<'_>) -> Poll<()> {
         Poll::Ready(())
@@ -43,13 +44,17 @@ fn create_store() -> Rc<PageStore> {
 
 fn commit_page(store: &PageStore, base_lsn: Lsn, byte: u8) -> Result<(), SqlError> {
     let pages = BTreeMap::from([(2, StampedPage::copy_from(&[byte; PAGE_SIZE]))]);
-    store.publish_commit(store.prepare_commit(base_lsn, pages.iter(), 2)?, pages)
+    store.publish_commit(
+        store.prepare_commit(base_lsn, pages.iter(), 2)?,
+        pages,
+        RecordOrigin::default,
+    )
 }
 
 #[test]
 fn commit_on_a_replaced_version_is_not_published() {
     let store = create_store();
-    store.append_empty_record();
+    store.append_empty_record(RecordOrigin::Internal);
     commit_page(&store, Lsn(1), 2).unwrap();
     let error = commit_page(&store, Lsn(2), 3).unwrap_err();
     assert_eq!(error.state, SqlState::INTERNAL_ERROR);

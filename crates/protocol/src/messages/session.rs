@@ -14,6 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::notification::{NotificationBatch, NotificationRead};
+use crate::outcome::{LogEnd, OutcomeQuery, RequestKey, RequestOutcome};
 use crate::service::define_service;
 use crate::statement::{Output, Reply, Request, SessionState, StateId};
 use crate::version::VariantSince;
@@ -109,7 +110,7 @@ pub struct AttachedSession {
 }
 
 /// Matches a response to its command. A session numbers its commands in increasing order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u32);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +167,10 @@ pub enum SessionCommand {
     /// Gets [`SessionResponse::Running`] if the request runs, unless the writer waits for its first pages.
     #[serde(with = "VariantSince::<7>")]
     CheckProgress(RequestId),
+    /// The holder no longer expects a reply to the request, and has stated so in an `Attach` if this
+    /// writer received it. Answered with [`WriterMessage::Outcome`] once that is final.
+    #[serde(with = "VariantSince::<7>")]
+    ResolveOutcome(OutcomeQuery),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,6 +184,11 @@ pub enum WriterMessage {
     /// Sent at each change, for `GetSettings`, and before the answer to an `Attach` unless they are the default.
     #[serde(with = "VariantSince::<5>")]
     Settings(GatewaySettings),
+    /// Precedes [`Notice::Serving`], and follows a change of the log within about a second.
+    #[serde(with = "VariantSince::<7>")]
+    LogEnd(LogEnd),
+    #[serde(with = "VariantSince::<7>")]
+    Outcome((RequestKey, RequestOutcome)),
 }
 
 /// A change in a writer's state, sent to each attached or watching holder.

@@ -21,6 +21,7 @@ use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::nodes::compute::Compute;
 use crate::runtime::{check, get_local_time, get_time};
+use crate::statement::remove_record_requests;
 
 #[derive(Default)]
 pub struct Oracle {
@@ -88,6 +89,7 @@ impl Oracle {
         let mut logs = self.committed_logs.borrow_mut();
         let log = logs.entry(database).or_default();
         for (lsn, record) in (after_lsn.0 + 1..).map(Lsn).zip(records) {
+            let record = &remove_record_requests(record);
             let first = log.entry(lsn).or_insert_with(|| {
                 check_durability(database, lsn, record);
                 record.clone()

@@ -16,6 +16,7 @@ use tenure_protocol::messages::compute_control::*;
 use tenure_protocol::messages::controller::{ControllerError, ControllerResponse, WriterRequest};
 use tenure_protocol::messages::handoff::FinalState;
 use tenure_protocol::messages::session::*;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::{
     Reply, Request, SessionState, StateId, Step as RequestStep, TransactionMode,
 };
@@ -530,6 +531,6 @@ impl Host {
     fn append_record(&mut self) {
         let record = Bytes::from(format!("writer {}", self.id));
         self.log.push(record.clone());
-        self.writer.append_record(record);
+        self.writer.append_record(record, &RecordOrigin::Unknown);
     }
 }

@@ -116,6 +116,7 @@ impl PageServer {
         }
         for acceptor in acceptors {
             spawn(async move {
+                sleep(get_cluster().scenario.trim_delay).await;
                 call_node(acceptor, TrimLog(database, lsn), FEED_TIMEOUT).await;
             });
         }

@@ -8,7 +8,7 @@ use tenure_checker::{Key, Operation, Outcome, Transaction, Value};
 use tenure_protocol::statement::{Step, TransactionMode};
 use tenure_protocol::{DatabaseId, SqlState, WriterId};
 
-use super::Session;
+use super::session::{Session, is_commit_confirmed};
 use crate::cluster::{Phase, get_cluster};
 use crate::coverage::{Event, record_event};
 use crate::faults::FaultKind;
@@ -139,6 +139,7 @@ async fn run_script(session: &mut Session) {
         }
         Err(error) => match error.state {
             SqlState::SERIALIZATION_FAILURE | SqlState::CANNOT_CONNECT_NOW => Outcome::Aborted,
+            _ if is_commit_confirmed(&error) => Outcome::Committed,
             _ => Outcome::Unknown,
         },
     };
@@ -325,6 +326,7 @@ impl Recorder {
                     record_event(Event::TransactionCommitted);
                 }
             }
+            Err(error) if is_commit_confirmed(&error) => transaction.outcome = Outcome::Committed,
             Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {}
             Err(_) => transaction.outcome = Outcome::Aborted,
         });

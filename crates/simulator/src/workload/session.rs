@@ -204,6 +204,11 @@ impl Session {
     }
 }
 
+/// Returns whether `error` states that its request's only writing transaction committed.
+pub fn is_commit_confirmed(error: &SqlError) -> bool {
+    error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN && error.diagnostics.detail.is_some()
+}
+
 fn check_error(error: &SqlError) {
     if *error == create_conflict_error() {
         return record_event(Event::TransactionConflicted);
@@ -213,6 +218,7 @@ fn check_error(error: &SqlError) {
         "handoff error: a client got {error} without any fault"
     );
     record_event(match error.state {
+        _ if is_commit_confirmed(error) => Event::ResultLost,
         SqlState::TRANSACTION_RESOLUTION_UNKNOWN => Event::OutcomeUnknown,
         SqlState::SERIALIZATION_FAILURE => Event::TransactionLost,
         SqlState::CRASH_SHUTDOWN => Event::SessionStateLost,

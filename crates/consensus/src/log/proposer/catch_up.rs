@@ -22,6 +22,15 @@ impl Proposer {
         (self.links.iter()).any(|link| link.id == *acceptor && link.get_counted_lsn() < commit_lsn)
     }
 
+    /// Returns the acceptors that have stored the record after `after_lsn` in this term, or trimmed it.
+    pub fn iter_read_sources(&self, after_lsn: Lsn) -> impl Iterator<Item = &NodeId> {
+        let has_record = move |link: &&Link| {
+            link.get_stream()
+                .is_some_and(|it| it.stored_lsn > after_lsn)
+        };
+        self.links.iter().filter(has_record).map(|link| &link.id)
+    }
+
     pub(super) fn is_lagging(&self, stream: &Stream) -> bool {
         stream.sent_lsn < self.tail.get_base_lsn() && stream.fetched_records.is_empty()
     }

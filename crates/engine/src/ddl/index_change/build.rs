@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use tenure_pages::Snapshot;
 use tenure_protocol::messages::compute_control::{IndexPhase, IndexProgress};
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::{Lsn, SqlError};
 use tenure_runtime::coroutine::record_work;
@@ -356,7 +357,9 @@ impl<'a> IndexBuild<'a> {
         };
         self.writer.view.allow_writes();
         task.defer_preemption();
+        task.record_origin.set(RecordOrigin::Internal);
         let result = self.writer.run(task, commit).await;
+        task.record_origin.take();
         task.postpone_commit();
         let release_result = self.writer.release_snapshot();
         self.last_commit_lsn = self.context.shared.store.get_head().lsn;

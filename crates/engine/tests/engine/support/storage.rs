@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tenure_engine::{Database, Storage};
 use tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST;
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::{Page, PageNumber, StartupImage, ZERO_PAGE};
 use tenure_protocol::record::{Base, Record};
 use tenure_protocol::staging::RecordKind;
@@ -22,6 +23,8 @@ pub struct MemoryStorage {
     pub records: RefCell<Vec<Bytes>>,
     /// `None` for each record, except that a batch of the commit queue has its sessions instead.
     pub serial_order: RefCell<Vec<Option<SessionId>>>,
+    pub origins: RefCell<Vec<RecordOrigin>>,
+    pub unlogged_commit_count: Cell<u32>,
     versions: RefCell<BTreeMap<(PageNumber, Lsn), Box<Page>>>,
     page_count: Cell<u32>,
     /// The page count and the `last_written_lsn` of each fetch.
@@ -86,7 +89,7 @@ impl MemoryStorage {
         self.records
             .borrow()
             .iter()
-            .for_each(|record| storage.append_record(record.clone()));
+            .for_each(|record| storage.append_record(record.clone(), RecordOrigin::Internal));
         storage
     }
 }
@@ -133,12 +136,29 @@ impl Storage for MemoryStorage {
     }
 
     fn record_queued_commits(&self, base_lsn: Lsn, sessions: &[SessionId]) {
+        let origins = self.origins.borrow();
+        let record_count = (self.get_head_lsn().0 - base_lsn.0) as usize;
+        let expected = [
+            RecordOrigin::Commit(sessions.to_vec()),
+            RecordOrigin::Internal,
+        ];
+        assert!((origins.iter().rev().take(record_count)).all(|it| expected.contains(it)));
         let mut order = self.serial_order.borrow_mut();
         let start = order.len() - (self.get_head_lsn().0 - base_lsn.0) as usize;
         order.splice(start.., sessions.iter().copied().map(Some));
     }
 
-    fn append_record(&self, bytes: Bytes) {
+    fn report_unlogged_commit(&self) {
+        self.unlogged_commit_count.update(|count| count + 1);
+    }
+
+    fn append_record(&self, bytes: Bytes, origin: RecordOrigin) {
+        assert_ne!(
+            origin,
+            RecordOrigin::Unknown,
+            "no outcome can be resolved across this record"
+        );
+        self.origins.borrow_mut().push(origin);
         self.serial_order.borrow_mut().push(None);
         let (record, head_lsn) = (Record::decode(&bytes).unwrap(), self.get_head_lsn());
         if record.kind.is_staged() {

@@ -8,6 +8,7 @@ use tenure_protocol::{DatabaseId, Lsn};
 
 use crate::coverage::{Event, record_event};
 use crate::runtime::random::draw_integer;
+use crate::statement::remove_record_requests;
 
 /// The result of replaying one log's journal entries.
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -39,7 +40,8 @@ impl StoredLog {
     }
 
     pub fn has_record(&self, lsn: Lsn, record: &Bytes) -> bool {
-        lsn <= self.metadata.log.trim_lsn || self.records.get(&lsn) == Some(record)
+        lsn <= self.metadata.log.trim_lsn
+            || self.records.get(&lsn).map(remove_record_requests).as_ref() == Some(record)
     }
 
     fn drop_unused_records(&mut self) {

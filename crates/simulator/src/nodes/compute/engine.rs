@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_checker::{Key, Value};
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::staging::{RecordKind, StagedRuns};
 use tenure_protocol::statement::{
     PragmaSet, SessionState, SnapshotId, StateId, Step, TransactionMode,
@@ -16,13 +17,17 @@ use tenure_protocol::{Lsn, SessionId, SqlError, SqlState, WriterId};
 use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::runtime::check;
+use crate::runtime::random::draw_bool;
 use crate::statement::{
     Row, Statement, create_conflict_error, decode_value, encode_value, is_append,
+    remove_record_requests,
 };
 
 /// A log record. The writer's id makes the empty records of different writers differ.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Record {
+    /// Always 0, which is no version of a production record.
+    version: u8,
     pub writer: WriterId,
     pub kind: RecordKind,
     pub writes: Vec<Write>,
@@ -48,6 +53,8 @@ pub enum Interrupt {
 pub struct Engine {
     /// The whole log, including the records that are not committed yet.
     pub log: Vec<Bytes>,
+    /// Those of the appended records that the writer has not taken yet.
+    pub(super) origins: Vec<RecordOrigin>,
     writer: WriterId,
     lists: BTreeMap<Key, Vec<Value>>,
     pub(super) sessions: BTreeMap<SessionId, Session>,
@@ -98,6 +105,7 @@ impl Engine {
     pub fn new(writer: WriterId) -> Self {
         Self {
             log: Vec::new(),
+            origins: Vec::new(),
             writer,
             lists: BTreeMap::new(),
             sessions: BTreeMap::new(),
@@ -131,6 +139,7 @@ impl Engine {
     }
 
     pub fn apply_record(&mut self, record: Bytes) {
+        let record = remove_record_requests(&record);
         for Write { key, value, row_id } in self.collect_visible_writes(decode_value(&record)) {
             check!(
                 self.committed_row_ids.insert(row_id),
@@ -147,8 +156,11 @@ impl Engine {
         kind: RecordKind,
         writes: Vec<Write>,
         committed_write_count: usize,
+        origin: RecordOrigin,
     ) {
+        self.origins.push(origin);
         self.apply_record(encode_value(&Record {
+            version: 0,
             writer: self.writer,
             kind,
             writes,
@@ -398,7 +410,14 @@ impl Engine {
             if transaction.is_sent_ahead {
                 record_event(Event::SentTransactionCommitted);
             }
-            self.commit_writes(transaction.writes);
+            let origin = match get_cluster().scenario.has_unattributed_commits {
+                true => RecordOrigin::Internal,
+                false if draw_bool(get_cluster().scenario.unknown_origin_percent) => {
+                    RecordOrigin::Unknown
+                }
+                false => RecordOrigin::Commit(vec![id]),
+            };
+            self.commit_writes(transaction.writes, origin);
         }
         self.end_transaction(id);
         Ok(())

@@ -11,6 +11,7 @@ use tenure_protocol::messages::controller::{ControllerRequest, WriterRequest};
 use tenure_protocol::messages::handoff::CandidateMessage;
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::messages::session::{Notice, SessionResponse, WriterMessage};
+use tenure_protocol::outcome::{RecordOrigin, RequestOutcome};
 use tenure_protocol::{DatabaseId, Lsn, Peer, WriterId};
 
 use super::Compute;
@@ -71,6 +72,7 @@ impl HostedWriter {
             turn_requested: Signal::default(),
             observed: RefCell::default(),
         });
+        (writer.machine.borrow_mut()).set_cluster_version(get_cluster().scenario.cluster_version);
         spawn(writer.clone().run_turns());
         writer
     }
@@ -87,8 +89,9 @@ impl HostedWriter {
         let mut engine = self.engine.borrow_mut();
         let record_count = engine.log.len();
         let result = update(&mut engine);
-        for record in &engine.log[record_count..] {
-            self.update(|machine, _| machine.append_record(record.clone()));
+        let origins = std::mem::take(&mut engine.origins);
+        for (record, origin) in engine.log[record_count..].iter().zip(origins) {
+            self.update(|machine, _| machine.append_record(record.clone(), &origin));
             if let Some(feed) = &*self.feed.borrow() {
                 feed.update_feed(|feed| feed.push_record(record));
             }
@@ -197,7 +200,7 @@ impl HostedWriter {
             }
             Action::CloseSession(session) => interrupt(session, Interrupt::Close),
             Action::AppendThawRecord | Action::DiscardStagedRecords => {
-                self.update_engine(|it| it.commit_writes(Vec::new()))
+                self.update_engine(|it| it.commit_writes(Vec::new(), RecordOrigin::Internal))
             }
             Action::CloseEngine => {
                 self.is_engine_closed.set(true);
@@ -257,6 +260,11 @@ impl HostedWriter {
                     _ => return,
                 }
             }
+            Action::SendToGateway(_, WriterMessage::Outcome((_, outcome))) => match outcome {
+                RequestOutcome::NotCommitted => Event::CommitNotFound,
+                RequestOutcome::Committed { .. } => Event::CommitFound,
+                RequestOutcome::Unknown => Event::LogScanIncomplete,
+            },
             Action::SendFinalState(_) => {
                 observed.is_draining = false;
                 Event::FinalStateSent

@@ -1,5 +1,6 @@
 //! How the stand-in engine stages a commit: one write in each record, and then a commit record.
 
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::staging::RecordKind;
 use tenure_protocol::{Lsn, SessionId};
 
@@ -20,13 +21,22 @@ impl Engine {
         let Some(write) = write.filter(|_| has_lock && session.interrupt.is_none()) else {
             return false;
         };
-        self.append_record(RecordKind::Staged { preceding_count }, vec![write], 0);
+        let origin = match get_cluster().scenario.attributes_staged_records {
+            true => RecordOrigin::Commit(vec![id]),
+            false => RecordOrigin::Internal,
+        };
+        self.append_record(
+            RecordKind::Staged { preceding_count },
+            vec![write],
+            0,
+            origin,
+        );
         self.staged_record_count += 1;
         true
     }
 
     /// `writes` start with those that are staged.
-    pub fn commit_writes(&mut self, mut writes: Vec<Write>) {
+    pub fn commit_writes(&mut self, mut writes: Vec<Write>, origin: RecordOrigin) {
         let (preceding_count, write_count) =
             (std::mem::take(&mut self.staged_record_count), writes.len());
         writes.drain(..preceding_count as usize);
@@ -34,13 +44,13 @@ impl Engine {
             0 => RecordKind::Complete,
             _ => RecordKind::Commit { preceding_count },
         };
-        self.append_record(kind, writes, write_count);
+        self.append_record(kind, writes, write_count, origin);
     }
 
     pub(super) fn discard_staged_records(&mut self) {
         if std::mem::take(&mut self.staged_record_count) > 0 {
             record_event(Event::StagedRunRolledBack);
-            self.commit_writes(Vec::new());
+            self.commit_writes(Vec::new(), RecordOrigin::Internal);
         }
     }
 
