@@ -52,6 +52,7 @@ const DATABASE_FIELDS: &[Column] = &[
     ("State", "/state"),
     ("Size", "/size"),
     ("Node", "/node"),
+    ("Thread", "/thread"),
     ("Term", "/term"),
     ("Commit LSN", "/commit_lsn"),
     ("Sessions", "/session_count"),
@@ -67,6 +68,7 @@ const DATABASE_FIELDS: &[Column] = &[
     ("Idle timeout", "/idle_timeout"),
     ("Session state", "/session_state"),
     ("Autoscale", "/autoscale"),
+    ("Rebalance", "/rebalance"),
     ("Max sessions", "/max_sessions"),
     ("Idle lease timeout", "/idle_lease_timeout"),
     ("Max size", "/max_size"),
@@ -76,6 +78,7 @@ const DATABASE_FIELDS: &[Column] = &[
     ("Default isolation", "/default_isolation"),
     ("Retention", "/retention"),
     ("Latest handoff", "/handoff"),
+    ("Notices", "/notices"),
 ];
 const STATEMENT_COLUMNS: &[Column] = &[
     ("TOTAL MS", "/total_time_ms"),

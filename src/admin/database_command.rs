@@ -265,6 +265,11 @@ pub struct Settings {
     #[arg(long, value_name = "BOOLEAN")]
     #[serde(skip_serializing_if = "Option::is_none")]
     autoscale: Option<bool>,
+    /// Whether the controller moves the writer to a less busy node or thread of its size (initially
+    /// default, which follows --autoscale)
+    #[arg(long, value_name = "true|false|default", value_parser = parse_nullable_boolean)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rebalance: Option<NullableBoolean>,
     /// The most sessions at one time (initially 1000)
     #[arg(long, value_name = "N")]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -308,6 +313,15 @@ pub struct Settings {
 /// Serializes to null for the arguments `none` and `default`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 struct NullableNumber(Option<u64>);
+
+/// Serializes to null for the argument `default`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+struct NullableBoolean(Option<bool>);
+
+fn parse_nullable_boolean(text: &str) -> Result<NullableBoolean, &'static str> {
+    let value = (text != "default").then(|| text.parse());
+    (value.transpose().map(NullableBoolean)).map_err(|_| "expected true, false or default")
+}
 
 fn parse_nullable_duration(text: &str, null_keyword: &str) -> Result<NullableNumber, String> {
     let duration = (text != null_keyword).then(|| humantime::parse_duration(text));

@@ -1,8 +1,10 @@
+use futures::FutureExt;
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio_postgres::Client;
 
 use crate::support::{TestCluster, query_integer, wait_for_value, wait_until};
-use crate::{restart_with_flags, wait_for_node_count};
+use crate::{get_node_status, restart_with_flags, wait_for_node_count};
 
 const CPU_BOUND_QUERY: &str = "WITH RECURSIVE numbers(n) AS \
     (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 300000) SELECT count(*) FROM numbers";
@@ -176,4 +178,98 @@ async fn added_node_takes_the_excess_of_an_overcommitted_one() {
         let owner = query_integer(client, "SELECT id FROM owner").await;
         assert_eq!(owner.unwrap(), index);
     }
+}
+
+/// Returns a cluster whose only compute node runs every query on one of its two writers' threads, and
+/// clients of `shop` and `blog`, which share the first.
+async fn start_on_shared_thread(
+    shop_settings: Value,
+    blog_settings: Value,
+) -> (TestCluster, [Client; 2]) {
+    let environment = [("TENURE_COMPUTE_THREADS", "2"), ("TENURE_WORKERS", "0")];
+    let cluster =
+        TestCluster::start_with_environment(&["--compute", "small=1"], &environment).await;
+    let mut clients = Vec::new();
+    for (name, settings) in [
+        ("shop", shop_settings),
+        ("idle", json!({})),
+        ("blog", blog_settings),
+    ] {
+        clients.push(
+            cluster
+                .connect(&cluster.create_database(name, settings).await)
+                .await,
+        );
+    }
+    assert_eq!(list_threads(&cluster).await, [0, 0]);
+    (cluster, [clients.swap_remove(0), clients.swap_remove(0)])
+}
+
+async fn list_threads(cluster: &TestCluster) -> [Value; 2] {
+    let get_thread = async |name| cluster.get_database(name).await["thread"].clone();
+    [get_thread("shop").await, get_thread("blog").await]
+}
+
+async fn query_all_until(clients: &[Client], condition: impl Future<Output = ()>) {
+    let condition = condition.shared();
+    let loads =
+        (clients.iter()).map(|it| query_until(it, CPU_BOUND_QUERY, 300_000, condition.clone()));
+    join_all(loads).await;
+}
+
+#[tokio::test]
+async fn rebalanced_writer_leaves_an_overloaded_thread_for_another_of_its_node() {
+    let (cluster, clients) = start_on_shared_thread(
+        json!({"autoscale": false}),
+        json!({"autoscale": false, "rebalance": true}),
+    )
+    .await;
+    let is_spread = async || list_threads(&cluster).await == [0, 1];
+    query_all_until(
+        &clients,
+        wait_until("blog has the second thread", is_spread),
+    )
+    .await;
+    let database = cluster.get_database("blog").await;
+    assert_eq!(database["rebalance"], true);
+    assert_eq!(database["handoff"]["reason"], "overloaded_thread");
+    assert_eq!(get_handoff(&cluster).await, Value::Null);
+
+    let response = cluster.patch("/v1/databases/blog", json!({"rebalance": null}));
+    assert_eq!(response.await.expect_status(200)["rebalance"], Value::Null);
+}
+
+#[tokio::test]
+async fn pinned_writer_gets_its_neighbours_thread_time_and_a_notice() {
+    let (cluster, clients) = start_on_shared_thread(json!({}), json!({})).await;
+    let _statement = clients[0].prepare("SELECT 1").await.unwrap();
+    let names_remedy = |view: Value| view["notices"].to_string().contains("migrate");
+    let is_relieved = async || {
+        list_threads(&cluster).await == [0, 1]
+            && names_remedy(cluster.get_database("shop").await)
+            && names_remedy(get_node_status(&cluster, "compute-small-1").await)
+    };
+    query_all_until(
+        &clients,
+        wait_until("blog has left, and shop has a notice", is_relieved),
+    )
+    .await;
+    assert_eq!(cluster.get_database("blog").await["notices"], json!([]));
+}
+
+#[tokio::test]
+async fn burst_of_queries_goes_straight_to_the_largest_size() {
+    let cluster = TestCluster::start(&["--compute", "small=1,medium=1,large=1"]).await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let clients = join_all((0..8).map(|_| cluster.connect(&database))).await;
+    query_all_until(&clients, wait_for_size(&cluster, "large")).await;
+    let handoffs = cluster
+        .get("/v1/databases/shop/handoffs")
+        .await
+        .expect_status(200);
+    let first_handoff = handoffs["handoffs"].as_array().unwrap().last().unwrap();
+    assert_eq!(
+        (&first_handoff["size"], &first_handoff["reason"]),
+        (&json!("large"), &json!("burst"))
+    );
 }

@@ -47,6 +47,7 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
             ComputeResponse::Done
         }
         ComputeRequest::TakeLoad => ComputeResponse::Load(take_shard_load(shard)),
+        ComputeRequest::TakeThreadLoad(()) => ComputeResponse::ThreadLoad(shard.take_thread_load()),
         ComputeRequest::GetUsage { recorded_id } => {
             let Some(incarnation) = shard.context.node.get_incarnation() else {
                 return ComputeResponse::Busy;

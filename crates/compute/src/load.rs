@@ -4,10 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use tenure_protocol::messages::compute_control::WriterLoad;
+use tenure_protocol::messages::thread_load::WriterDemand;
 use tenure_protocol::messages::usage::{DataSize, UsageChange};
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{Revision, SessionId};
 
+use crate::thread_meter::WriterUse;
 use crate::writer_handle::WriterHandle;
 
 #[derive(Default)]
@@ -19,6 +21,13 @@ pub struct LoadMeter {
     gateway_request_counts: RefCell<Vec<(Revision, u64)>>,
     /// The sum of what [`Self::take_usage`] has returned.
     reported_usage: Cell<UsageChange>,
+    /// Whether the shard's next report on its thread visits this writer.
+    pub is_queued: Cell<bool>,
+    /// The engine's time on the writer's thread and on others, at the last such report.
+    metered_times: Cell<(Duration, Duration)>,
+    /// Since that report.
+    request_count: Cell<u32>,
+    batch_count: Cell<u32>,
 }
 
 impl LoadMeter {
@@ -30,7 +39,9 @@ impl LoadMeter {
     /// Counts one request of each of `sessions`.
     pub fn record_requests(&self, sessions: impl IntoIterator<Item = SessionId>) {
         let mut counts = self.gateway_request_counts.borrow_mut();
+        self.batch_count.update(|count| count.saturating_add(1));
         for SessionId { gateway, .. } in sessions {
+            self.request_count.update(|count| count.saturating_add(1));
             match counts.iter_mut().find(|(it, _)| *it == gateway) {
                 Some((_, count)) => *count += 1,
                 None => counts.push((gateway, 1)),
@@ -58,6 +69,31 @@ impl LoadMeter {
             started_request_count,
             running_request_count,
             gateway_request_counts,
+        })
+    }
+
+    /// Returns what the writer has used since the previous call.
+    pub fn take_use(&self, writer: &WriterHandle) -> Option<WriterUse> {
+        let engine = writer.get_engine()?;
+        let totals = engine.get_statistics();
+        let times = (
+            totals.cpu_time - totals.offloaded_time,
+            totals.offloaded_time,
+        );
+        let previous_times = self.metered_times.replace(times);
+        let request_count = self.request_count.take();
+        // Short requests end within their turn, so only the length of a batch shows their queue.
+        let batch_length = request_count / self.batch_count.take().max(1);
+        Some(WriterUse {
+            demand: WriterDemand {
+                database: writer.database,
+                writer: writer.id,
+                offloaded_time: times.1 - previous_times.1,
+                concurrency: batch_length.max(engine.count_running_requests() as u32),
+                ..WriterDemand::default()
+            },
+            engine_time: times.0 - previous_times.0,
+            request_count,
         })
     }
 

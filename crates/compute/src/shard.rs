@@ -7,15 +7,18 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_consensus::writer::{Timestamp, Tombstones};
 use tenure_protocol::WriterId;
 use tenure_protocol::messages::compute_control::WriterSpec;
+use tenure_protocol::messages::thread_load::ThreadLoad;
 
 use crate::context::ShardContext;
 use crate::hosted_writer::HostedWriter;
+use crate::thread_meter::ThreadMeter;
 
 const WRITER_GAUGE: &str = "tenure_compute_writers";
 
 pub struct Shard {
     pub context: Rc<ShardContext>,
     pub load_reported_at: Cell<Timestamp>,
+    pub thread_meter: ThreadMeter,
     pub tombstones: RefCell<Tombstones>,
     writers: RefCell<FxHashMap<WriterId, Rc<HostedWriter>>>,
     /// Periodic work visits only these writers. Visiting thousands of idle ones several times a
@@ -23,6 +26,8 @@ pub struct Shard {
     active_writers: RefCell<FxHashSet<WriterId>>,
     /// Those with a turn since the last poll of page servers, or whose page servers are behind.
     polled_writers: RefCell<Vec<WriterId>>,
+    /// Those with a turn since the last report on the thread, or with a running request.
+    metered_writers: RefCell<Vec<WriterId>>,
 }
 
 impl Shard {
@@ -30,10 +35,12 @@ impl Shard {
         Self {
             context: Rc::new(context),
             load_reported_at: Cell::default(),
+            thread_meter: ThreadMeter::new(),
             tombstones: RefCell::default(),
             writers: RefCell::default(),
             active_writers: RefCell::default(),
             polled_writers: RefCell::default(),
+            metered_writers: RefCell::default(),
         }
     }
 
@@ -79,6 +86,32 @@ impl Shard {
         writers.inspect(|it| it.is_poll_queued.set(false)).collect()
     }
 
+    fn queue_metering(&self, writer: &HostedWriter) {
+        if !writer.storage.load_meter.is_queued.replace(true) {
+            self.metered_writers.borrow_mut().push(writer.handle.id);
+        }
+    }
+
+    /// Returns the load since the previous call.
+    pub fn take_thread_load(&self) -> ThreadLoad {
+        let ids = self.metered_writers.take().into_iter();
+        let uses = ids.filter_map(|id| {
+            let writer = self.get_writer(id)?;
+            writer.storage.load_meter.is_queued.set(false);
+            let writer_use = writer.storage.load_meter.take_use(&writer.handle)?;
+            if writer_use.demand.concurrency > 0 {
+                self.queue_metering(&writer);
+            }
+            Some(writer_use)
+        });
+        let mut load = self.thread_meter.take_load(uses.collect());
+        for demand in &mut load.writers {
+            let writer = self.get_writer(demand.writer);
+            demand.is_pinned = writer.is_some_and(|it| it.handle.get_machine().has_pins());
+        }
+        load
+    }
+
     /// Exempts a writer from periodic work until its next turn.
     pub fn deactivate_writer(&self, id: WriterId) {
         self.active_writers.borrow_mut().remove(&id);
@@ -102,6 +135,7 @@ impl Shard {
             self.active_writers.borrow_mut().insert(id);
         }
         self.queue_poll(&writer);
+        self.queue_metering(&writer);
         writer.run_turn();
         if writer.has_exited() {
             tracing::debug!(database = %writer.handle.database, writer = %id, "dropping a writer");

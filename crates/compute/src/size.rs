@@ -30,7 +30,7 @@ impl Resources {
         Self {
             cache_size_bytes: size.get_cache_size_bytes() as usize,
             time_slice: Duration::from_micros(time_slice_us),
-            max_workers_per_database: default_shard_count,
+            max_workers_per_database: size.get_core_count(),
             default_shard_count,
             default_max_writers_per_shard,
         }

@@ -529,6 +529,7 @@ components:
         idle_timeout_ms: { type: integer, minimum: 1, default: 300000 }
         session_state: { type: string, enum: [pin, migrate, default] }
         autoscale: { type: boolean, default: true }
+        rebalance: { type: [boolean, "null"] }
         max_sessions: { type: integer, minimum: 1, maximum: 1000000, default: 1000 }
         concurrency_control: { type: string, enum: [lock, hybrid, optimistic], default: hybrid }
         default_isolation: { type: string, enum: [serializable, repeatable_read, read_committed, default] }
@@ -563,6 +564,8 @@ components:
         is_suspended: { type: boolean }
         size: *size
         node: *optional_string
+        thread: { type: [integer, "null"] }
+        notices: *strings
         term: *integer
         commit_lsn: *integer
         session_count: *integer
@@ -593,6 +596,8 @@ components:
         id: *integer
         state: { type: string, enum: [preparing, postponed, draining, completed, cancelled, failed] }
         requested_by: { type: string, enum: [operator, drain, autoscaler, link_fault] }
+        reason:
+          enum: [high_cpu, burst, cache_misses, quiet, peak_size, fixed_size, overloaded_thread, slow_host, writer_count, client_zone, null]
         size: *size
         from_node: *optional_string
         to_node: *optional_string

@@ -57,6 +57,15 @@ pub enum Size {
 impl Size {
     pub const ALL: [Self; 3] = [Self::Small, Self::Medium, Self::Large];
 
+    /// Returns how many of its node's threads one database may use, besides its writer's.
+    pub fn get_core_count(self) -> u16 {
+        match self {
+            Self::Small => 1,
+            Self::Medium => 2,
+            Self::Large => 4,
+        }
+    }
+
     /// Returns the limit on each writer's page cache.
     pub fn get_cache_size_bytes(self) -> u64 {
         match self {

@@ -152,6 +152,12 @@ impl Writer {
             || (self.handoff.as_mut()).is_some_and(|it| it.is_pinned(&self.sessions, policy))
     }
 
+    /// Returns whether a session's state would postpone a handoff under the database's own policy.
+    pub fn has_pins(&self) -> bool {
+        let policy = self.config.settings.session_state;
+        (self.sessions.table.values()).any(|it| it.iter_pin_reasons(policy).next().is_some())
+    }
+
     /// Returns whether no client relies on an advisory lock that this writer lacks. Until every gateway
     /// has stated its sessions, it asks for them when due.
     pub fn confirm_sessions(&mut self, now: Timestamp) -> bool {

@@ -105,6 +105,8 @@ pub(super) struct CreateBody {
     idle_timeout_ms: Option<u64>,
     session_state: Option<PolicySetting>,
     autoscale: Option<bool>,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    rebalance: Option<Option<bool>>,
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
     default_isolation: Option<IsolationSetting>,
@@ -127,6 +129,8 @@ pub(super) struct UpdateBody {
     idle_timeout_ms: Option<u64>,
     session_state: Option<PolicySetting>,
     autoscale: Option<bool>,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    rebalance: Option<Option<bool>>,
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
     default_isolation: Option<IsolationSetting>,
@@ -220,6 +224,9 @@ pub(super) async fn build_new_database(
         },
         inherits_session_state: own_policy.is_none(),
         is_autoscaled: body.autoscale.unwrap_or(is_autoscaled),
+        rebalancing: (body.rebalance.map(Into::into))
+            .or(ancestor.map(|ancestor| ancestor.rebalancing))
+            .unwrap_or_default(),
         retention_ms: body.retention_ms.unwrap_or(retention_ms),
         acceptor_count: controller.acceptors_per_database,
     });
@@ -297,6 +304,7 @@ pub(super) async fn update_database(
         default_isolation: convert_isolation(&controller, body.default_isolation)?,
         limits: limit_fields.build_patch(&controller)?,
         is_autoscaled: body.autoscale,
+        rebalancing: body.rebalance.map(Into::into),
     });
     controller.propose_edit(id, command).await?;
     wait_at_failpoint("edit-committed").await;

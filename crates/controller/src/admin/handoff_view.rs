@@ -8,7 +8,7 @@ use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::session::PinReason;
 use tenure_protocol::{HandoffId, NodeId, Size};
 
-use crate::catalog::{Database, Handoff, HandoffRequester, HandoffState};
+use crate::catalog::{Database, Handoff, HandoffReason, HandoffRequester, HandoffState};
 
 const PIN_HINT: &str = "the handoff proceeds when these sessions close; to move their state with them \
     instead, set session_state to \"migrate\" on the database, on the handoff or drain \
@@ -21,6 +21,7 @@ pub(super) struct HandoffView {
     id: HandoffId,
     state: &'static str,
     requested_by: HandoffRequester,
+    reason: Option<HandoffReason>,
     size: Size,
     from_node: Option<NodeId>,
     to_node: Option<NodeId>,
@@ -91,6 +92,7 @@ pub(super) fn build_handoff_view(
         id: handoff.id,
         state,
         requested_by: handoff.request.requester,
+        reason: handoff.request.reason,
         size: handoff.size,
         from_node: handoff.from_node.clone(),
         to_node: handoff.to_nodes.last().cloned(),

@@ -46,10 +46,10 @@ pub(super) async fn request_handoff(
     JsonBody(body): JsonBody<HandoffBody>,
 ) -> ApiResult<(StatusCode, Json<HandoffView>)> {
     let command = DatabaseCommand::RequestHandoff(HandoffRequest {
-        requester: HandoffRequester::Operator,
         size: body.size,
         node: body.node,
         policy: body.session_state,
+        ..HandoffRequest::new(HandoffRequester::Operator)
     });
     let deadline = Instant::now() + SETTLE_TIMEOUT;
     let revision = loop {

@@ -18,9 +18,9 @@ const MAX_SIZE_BYTES: u64 = (1 << 53) - 1;
 /// A field that is absent (`None`), null (`Some(None)`) or a number.
 pub(super) type NullableField = Option<Option<u64>>;
 
-pub(super) fn deserialize_nullable<'de, D: Deserializer<'de>>(
+pub(super) fn deserialize_nullable<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
-) -> Result<NullableField, D::Error> {
+) -> Result<Option<Option<T>>, D::Error> {
     Option::deserialize(deserializer).map(Some)
 }
 

@@ -18,6 +18,7 @@ mod leaderless;
 mod limits;
 mod listener;
 mod listing;
+mod load_notices;
 mod logins;
 mod nodes;
 mod operator_logins;

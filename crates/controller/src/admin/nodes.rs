@@ -21,6 +21,7 @@ use tenure_rpc::CallerId;
 use tenure_rpc::Endpoint;
 use tokio::time::{sleep, timeout};
 
+use super::load_notices::list_node_notices;
 use super::status::STATUS_TIMEOUT;
 use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::{Catalog, CatalogError, Command, NodeEntry};
@@ -282,6 +283,8 @@ async fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
         let zone_report = controller.zone_report.lock();
         zone_report.list_notices(catalog, node, controller.acceptors_per_database)
     }));
+    let obstacles = controller.obstacles.lock().clone();
+    notices.extend(controller.read_catalog(|it| list_node_notices(&obstacles, it, node.get_id())));
     json!({
         "id": node.get_id(),
         "role": node.registration.role,

@@ -19,6 +19,7 @@ use tenure_rpc::Endpoint;
 use super::ApiResult;
 use super::credentials::build_uri;
 use super::handoff_view::{HandoffView, build_handoff_view};
+use super::load_notices::list_database_notices;
 use super::overlapping_restores::run_across_restores;
 use super::usage::UsageView;
 use crate::catalog::{Catalog, Database};
@@ -51,6 +52,7 @@ pub(super) struct DatabaseView {
     is_suspended: bool,
     size: Size,
     node: Option<NodeId>,
+    thread: Option<u16>,
     term: Term,
     commit_lsn: Lsn,
     session_count: usize,
@@ -62,6 +64,7 @@ pub(super) struct DatabaseView {
     idle_timeout_ms: u64,
     session_state: SessionStatePolicy,
     autoscale: bool,
+    rebalance: Option<bool>,
     max_sessions: u32,
     concurrency_control: ConcurrencyControl,
     default_isolation: IsolationLevel,
@@ -71,6 +74,7 @@ pub(super) struct DatabaseView {
     retention_ms: u64,
     handoff: Option<HandoffView>,
     long_statements: Vec<LongStatementView>,
+    notices: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -174,6 +178,7 @@ async fn describe_entry(controller: &Arc<Controller>, id: DatabaseId) -> ApiResu
     let mut view = controller.read_database(id, |catalog, database| {
         build_database_view(catalog, database, status.as_ref(), &sample)
     })?;
+    view.notices = list_database_notices(&controller.obstacles.lock(), id);
     if status.is_none() && view.node.is_some() {
         // Between writers, the acceptors and gateways know better than a zero would.
         let (logs, gateways) = tokio::join!(
@@ -213,6 +218,7 @@ fn build_database_view(
         is_suspended: database.is_suspended,
         size: database.size,
         node: assignment.map(|assignment| assignment.writer.location.node.id.clone()),
+        thread: assignment.map(|assignment| assignment.writer.location.shard),
         term: assignment.map_or(database.newest_term, |assignment| assignment.grant.term),
         commit_lsn: status.map_or(seal.lsn, |status| status.commit_lsn),
         session_count: status.map_or(0, |status| status.session_count as usize),
@@ -223,6 +229,7 @@ fn build_database_view(
         idle_timeout_ms: database.settings.idle_timeout_ms,
         session_state: database.settings.session_state,
         autoscale: database.is_autoscaled,
+        rebalance: database.rebalancing.get_setting(),
         max_sessions: database.settings.max_sessions,
         concurrency_control: database.settings.concurrency_control,
         default_isolation: database.settings.default_isolation.level,
@@ -237,5 +244,6 @@ fn build_database_view(
             .flat_map(|it| &it.long_statements)
             .map(Into::into))
         .collect(),
+        notices: Vec::new(),
     }
 }

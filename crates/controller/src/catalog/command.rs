@@ -16,7 +16,7 @@ use tenure_protocol::{
 use super::logins::MAX_LOGIN_COUNT;
 use super::{
     Cleanup, FailoverBatch, HandoffRequest, Health, HistoryCommand, LinkFaults, Placement,
-    ProposalTime, RestoreStep, ShardUsage,
+    ProposalTime, Rebalancing, RestoreStep, ShardUsage,
 };
 
 /// What the Raft log stores for one command.
@@ -118,6 +118,7 @@ pub struct NewDatabase {
     /// Whether the cluster's default replaces `settings.session_state`.
     pub inherits_session_state: bool,
     pub is_autoscaled: bool,
+    pub rebalancing: Rebalancing,
     pub retention_ms: u64,
     pub acceptor_count: usize,
 }
@@ -133,6 +134,7 @@ pub struct SettingsPatch {
     pub default_isolation: Option<DefaultIsolation>,
     pub limits: LimitsPatch,
     pub is_autoscaled: Option<bool>,
+    pub rebalancing: Option<Rebalancing>,
     pub retention_ms: Option<u64>,
 }
 

@@ -27,6 +27,7 @@ pub struct Database {
     /// Whether `settings.session_state` follows the cluster's default.
     pub inherits_session_state: bool,
     pub is_autoscaled: bool,
+    pub rebalancing: Rebalancing,
     pub is_suspended: bool,
     /// The last revision that changed what a writer is configured with.
     pub config_revision: Revision,
@@ -50,6 +51,31 @@ pub struct Database {
     pub cleanups: ThinVec<Cleanup>,
     /// As of the entry's last change. [`super::Catalog::get_usage`] returns the current value.
     pub usage: Usage,
+}
+
+/// Whether the autoscaler may move the writer between the nodes and threads of its size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Rebalancing {
+    #[default]
+    FollowAutoscale,
+    On,
+    Off,
+}
+
+impl From<Option<bool>> for Rebalancing {
+    fn from(setting: Option<bool>) -> Self {
+        match setting {
+            None => Self::FollowAutoscale,
+            Some(true) => Self::On,
+            Some(false) => Self::Off,
+        }
+    }
+}
+
+impl Rebalancing {
+    pub fn get_setting(self) -> Option<bool> {
+        (self != Self::FollowAutoscale).then_some(self == Self::On)
+    }
 }
 
 /// The page server process that may upload the database's layers.
@@ -124,12 +150,34 @@ pub enum HandoffRequester {
     LinkFault,
 }
 
+/// Why the autoscaler requested a handoff.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HandoffReason {
+    HighCpu,
+    /// Requests queue for a thread that the writer saturates by itself.
+    Burst,
+    CacheMisses,
+    Quiet,
+    /// The database has stopped, and will wake at the size that it needed.
+    PeakSize,
+    /// An outage or a drain has displaced the writer from its fixed size.
+    FixedSize,
+    OverloadedThread,
+    SlowHost,
+    WriterCount,
+    ClientZone,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HandoffRequest {
     pub requester: HandoffRequester,
     pub size: Option<Size>,
     pub node: Option<NodeId>,
+    /// A thread of `node`, which may then be the writer's own node.
+    pub shard: Option<u16>,
     pub policy: Option<SessionStatePolicy>,
+    pub reason: Option<HandoffReason>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -284,6 +332,10 @@ impl Database {
         if !timeout.is_explicit && timeout.timeout_ms != default_ms {
             (timeout.timeout_ms, self.config_revision) = (default_ms, revision);
         }
+    }
+
+    pub fn is_rebalanced(&self) -> bool {
+        (self.rebalancing.get_setting()).unwrap_or(self.is_autoscaled)
     }
 
     pub fn get_assignment(&self) -> Option<&Assignment> {

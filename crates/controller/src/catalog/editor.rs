@@ -147,6 +147,7 @@ impl Editor<'_> {
         database.inherits_session_state = patch.resets_session_state
             || (database.inherits_session_state && patch.session_state.is_none());
         database.is_autoscaled = patch.is_autoscaled.unwrap_or(database.is_autoscaled);
+        database.rebalancing = patch.rebalancing.unwrap_or(database.rebalancing);
         database.history.retention_ms = patch.retention_ms.unwrap_or(database.history.retention_ms);
         database.config_revision = self.revision;
     }

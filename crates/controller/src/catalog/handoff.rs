@@ -4,7 +4,7 @@
 //! from the moment a candidate has a term, it is forgotten only on evidence that it cannot serve.
 
 use tenure_protocol::messages::handoff::PhaseDurations;
-use tenure_protocol::{ClusterVersion, HandoffId, NodeId, Size, Term, WriterId};
+use tenure_protocol::{ClusterVersion, HandoffId, NodeId, Size, Term, WriterId, WriterLocation};
 
 use super::editor::{EditResult, Editor};
 use super::{
@@ -16,8 +16,20 @@ const MAX_HISTORY_LENGTH: usize = 16;
 const MAX_CANDIDATE_COUNT: usize = 3;
 
 impl HandoffRequest {
+    /// Requests any other node of the database's size.
+    pub fn new(requester: HandoffRequester) -> Self {
+        Self {
+            requester,
+            size: None,
+            node: None,
+            shard: None,
+            policy: None,
+            reason: None,
+        }
+    }
+
     /// Returns whether the request only moves the writer to the size that `database` has already.
-    pub fn restores_size(&self, database: &Database) -> bool {
+    fn restores_size(&self, database: &Database) -> bool {
         self.size == Some(database.size) && self.node.is_none()
     }
 }
@@ -57,6 +69,12 @@ impl Handoff {
             ) || node.registration.size == Some(self.size))
     }
 
+    /// Returns whether the request names another thread of the node that hosts `writer`.
+    pub fn changes_thread_of(&self, writer: &WriterLocation) -> bool {
+        self.request.node.as_ref() == Some(&writer.node.id)
+            && (self.request.shard).is_some_and(|shard| shard != writer.shard)
+    }
+
     /// Returns whether the writer may move from a node with `current` to one with `candidate`.
     pub fn accepts_connectivity(&self, candidate: Connectivity, current: Connectivity) -> bool {
         match self.request.requester {
@@ -93,7 +111,10 @@ impl Editor<'_> {
             return Err(CatalogError::HandoffInProgress(active.id));
         }
         let assignment = self.database.get_assignment();
+        let keeps_size =
+            resolve_size(&request, self.nodes, &self.database) == Ok(self.database.size);
         let may_autoscale = self.database.is_autoscaled
+            || (self.version >= ClusterVersion(7) && keeps_size)
             || (self.version >= ClusterVersion(6) && request.restores_size(&self.database));
         if assignment.is_some_and(|assignment| assignment.stop.is_some())
             || (request.requester == HandoffRequester::Autoscaler && !may_autoscale)
@@ -133,7 +154,7 @@ impl Editor<'_> {
             return Ok(true);
         }
         let is_fulfilled = match &handoff.request.node {
-            Some(node) => *node == from_node,
+            Some(node) => *node == from_node && handoff.request.shard.is_none(),
             None => handoff.request.size == self.nodes[&from_node].registration.size,
         };
         if !is_fulfilled {

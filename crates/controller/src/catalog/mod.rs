@@ -54,8 +54,8 @@ pub use command::{
     NewDatabase, Outcome, SettingsPatch,
 };
 pub use database::{
-    Assignment, Candidate, Cleanup, Database, Handoff, HandoffRequest, HandoffRequester,
-    HandoffState, Instance, Lifecycle, Stop, Uploader,
+    Assignment, Candidate, Cleanup, Database, Handoff, HandoffReason, HandoffRequest,
+    HandoffRequester, HandoffState, Instance, Lifecycle, Rebalancing, Stop, Uploader,
 };
 use database_table::DatabaseTable;
 use editor::Editor;

@@ -73,6 +73,7 @@ impl Database {
             settings: self.settings,
             inherits_session_state: self.inherits_session_state,
             is_autoscaled: self.is_autoscaled,
+            rebalancing: self.rebalancing,
             retention_ms: self.history.retention_ms,
             acceptor_count: match self.lifecycle {
                 Lifecycle::Deleted => default_acceptor_count,
@@ -191,6 +192,7 @@ impl Catalog {
             settings: entry.settings,
             inherits_session_state: entry.inherits_session_state,
             is_autoscaled: entry.is_autoscaled,
+            rebalancing: entry.rebalancing,
             is_suspended: entry.is_suspended,
             newest_term: entry.newest_term.next(),
             usage: self.get_usage(entry),

@@ -29,6 +29,7 @@ pub(super) fn place_database(
         settings: new_database.settings,
         inherits_session_state: new_database.inherits_session_state,
         is_autoscaled: new_database.is_autoscaled,
+        rebalancing: new_database.rebalancing,
         is_suspended: false,
         logins: Default::default(),
         lineage: None,

@@ -46,7 +46,7 @@ use crate::catalog::{
     ProposalTime, RestoreStep, Uptime,
 };
 use crate::operator_key::OperatorKey;
-use crate::planner::{FailureDetector, Placer, ZoneReport};
+use crate::planner::{FailureDetector, Obstacles, Placer, ZoneReport};
 use crate::raft::{Replica, ReplicaError};
 use crate::requests::{ProvenLinks, RequestError, Watchers};
 pub(crate) use acceptor_identity::DuplicateAcceptor;
@@ -94,6 +94,7 @@ pub(crate) struct Controller {
     failure_detector: Mutex<FailureDetector>,
     placer: Placer,
     pub zone_report: Mutex<ZoneReport>,
+    pub obstacles: Mutex<Obstacles>,
     probe_requested: Notify,
     work_queue: WorkQueue,
     collection_schedule: collector::Schedule,
@@ -143,6 +144,7 @@ impl Controller {
             .into(),
             placer: Placer::default(),
             zone_report: Mutex::default(),
+            obstacles: Mutex::default(),
             probe_requested: Notify::new(),
             work_queue: WorkQueue::default(),
             collection_schedule: collector::Schedule::default(),

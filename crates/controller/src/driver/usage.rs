@@ -76,7 +76,10 @@ impl Controller {
     /// Returns the load since the previous call, and makes it the current [`LoadSample`].
     pub(super) async fn collect_load(&self) -> LoadReports {
         let mut reports = LoadReports::new();
-        for (shard, response) in self.poll_shards(|_, _| ComputeRequest::TakeLoad).await {
+        for (shard, response) in self
+            .poll_shards(|_, _| ComputeRequest::TakeLoad, POLL_TIMEOUT)
+            .await
+        {
             if let ComputeResponse::Load(load) = response {
                 reports.insert(shard, load);
             }
@@ -86,12 +89,15 @@ impl Controller {
     }
 
     async fn collect_usage(&self) -> Vec<ShardUsage> {
-        let responses = self.poll_shards(|node, shard| {
-            let recorded_id = node.usage_report_ids.get(&shard).copied();
-            ComputeRequest::GetUsage {
-                recorded_id: recorded_id.unwrap_or_default(),
-            }
-        });
+        let responses = self.poll_shards(
+            |node, shard| {
+                let recorded_id = node.usage_report_ids.get(&shard).copied();
+                ComputeRequest::GetUsage {
+                    recorded_id: recorded_id.unwrap_or_default(),
+                }
+            },
+            POLL_TIMEOUT,
+        );
         let mut reports = Vec::new();
         for ((node, shard), response) in responses.await {
             if let ComputeResponse::Usage(report) = response
@@ -108,9 +114,10 @@ impl Controller {
     }
 
     /// Includes the nodes without a database, which may have a former writer or its usage.
-    async fn poll_shards(
+    pub(super) async fn poll_shards(
         &self,
         build_request: impl Fn(&NodeEntry, u16) -> ComputeRequest,
+        timeout: Duration,
     ) -> Vec<((NodeId, u16), ComputeResponse)> {
         let mut calls = Vec::new();
         self.read_catalog(|catalog| {
@@ -123,7 +130,7 @@ impl Controller {
         });
         let responses = join_all(calls.into_iter().map(|(peer, shard, request)| async move {
             let endpoint = Endpoint::from_peer(&peer, shard);
-            let response = self.clients.compute.call(endpoint, &request, POLL_TIMEOUT);
+            let response = self.clients.compute.call(endpoint, &request, timeout);
             Some(((peer.id, shard), response.await.ok()?))
         }));
         responses.await.into_iter().flatten().collect()

@@ -198,6 +198,7 @@ impl CommandGenerator {
             },
             inherits_session_state: self.draw_bool(),
             is_autoscaled: self.draw_bool(),
+            rebalancing: Rebalancing::default(),
             retention_ms: 1,
             acceptor_count: 3,
         }
@@ -428,6 +429,8 @@ impl CommandGenerator {
                 default_isolation: None,
                 limits: Default::default(),
                 is_autoscaled: self.choose_optional([false, true]),
+                rebalancing: (self.version >= ClusterVersion(7))
+                    .then(|| self.choose_optional([false, true]).into()),
                 retention_ms: self.choose_optional(1..9),
             }),
             30 if self.version >= ClusterVersion(5) => match database.logins.first() {
@@ -471,6 +474,10 @@ impl CommandGenerator {
                     .choose_optional(["compute-0", "compute-1"])
                     .map(NodeId::from),
                 policy: self.choose_policy(),
+                shard: (self.version >= ClusterVersion(7))
+                    .then(|| self.choose_optional(0..2))
+                    .flatten(),
+                reason: None,
             }),
             19..21 => DatabaseCommand::AdvanceHandoff,
             21 => DatabaseCommand::CancelHandoff(database.handoffs.last()?.id),

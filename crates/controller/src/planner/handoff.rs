@@ -162,10 +162,8 @@ impl Pass<'_> {
             return;
         }
         self.propose_command(DatabaseCommand::RequestHandoff(HandoffRequest {
-            requester,
-            size: None,
-            node: None,
             policy,
+            ..HandoffRequest::new(requester)
         }));
     }
 }

@@ -39,7 +39,10 @@ use std::time::Duration;
 use tenure_protocol::{DatabaseId, NodeId};
 
 pub use admission::{Admission, AdmissionResult};
-pub use autoscaler::{Autoscaler, LoadReports, SAMPLE_INTERVAL};
+pub use autoscaler::{
+    Autoscaler, FIRST_WITH_THREAD_LOADS, LoadReports, Obstacles, SAMPLE_INTERVAL,
+    THREAD_SAMPLE_INTERVAL, ThreadReports,
+};
 pub use calls::{Call, CallId, Reply};
 pub use failovers::{MAX_FAILOVER_BATCH_LENGTH, list_lost_databases, plan_announcements};
 pub use failure_detector::{
@@ -50,7 +53,9 @@ pub use ownership::{
     check_store,
 };
 use placement::has_effect;
-pub use placement::{Placer, Reservation, apply_placed_command, place_restored_databases};
+pub use placement::{
+    Placer, Reservation, ThreadDemands, apply_placed_command, place_restored_databases,
+};
 pub use repair_queue::RepairQueue;
 pub use scan_queue::ScanQueue;
 pub use zone_audit::{AUDIT_STEP_INTERVAL, ZoneAudit};

@@ -193,6 +193,7 @@ impl MockNode {
                 ComputeResponse::Done
             }
             ComputeRequest::TakeLoad => ComputeResponse::Load(Default::default()),
+            ComputeRequest::TakeThreadLoad(_) => ComputeResponse::ThreadLoad(Default::default()),
             ComputeRequest::GetUsage { .. } => ComputeResponse::Usage(Default::default()),
             ComputeRequest::CountLateReaders => ComputeResponse::LateReaderCount(0),
             ComputeRequest::GetOldestSnapshot(_) => ComputeResponse::OldestSnapshot(Lsn::ZERO),

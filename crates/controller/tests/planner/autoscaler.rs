@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tenure_controller::catalog::{DatabaseCommand, HandoffState, Health, SettingsPatch};
 use tenure_controller::planner::{Autoscaler, LoadReports, SAMPLE_INTERVAL};
+use tenure_protocol::Size;
 use tenure_protocol::messages::compute_control::{ShardLoad, WriterLoad};
 use tenure_protocol::messages::controller::WriterRequest;
-use tenure_protocol::{Size, WriterId};
 
 use crate::script::{Script, build_handoff_command, unwrap_grant};
 
@@ -20,8 +20,6 @@ struct Scaler {
     script: Script,
     autoscaler: Autoscaler,
     now: Duration,
-    /// The CPU milliseconds of the other writers on the thread.
-    neighbor_cpu_ms: Vec<u64>,
     is_pinned: bool,
 }
 
@@ -31,7 +29,6 @@ impl Scaler {
             script: Script::create_running(),
             autoscaler: Autoscaler::new(Duration::from_secs(60)),
             now: Duration::ZERO,
-            neighbor_cpu_ms: Vec::new(),
             is_pinned: false,
         }
     }
@@ -57,14 +54,9 @@ impl Scaler {
             cached_size_bytes: cached_mib << 20,
             ..WriterLoad::default()
         };
-        let neighbors = self.neighbor_cpu_ms.iter().map(|cpu_ms| WriterLoad {
-            writer: WriterId::ZERO,
-            cpu_time: Duration::from_millis(*cpu_ms),
-            ..WriterLoad::default()
-        });
         let report = ShardLoad {
             interval: SAMPLE_INTERVAL,
-            writers: neighbors.chain((cpu_ms > 0).then_some(own)).collect(),
+            writers: Vec::from_iter((cpu_ms > 0).then_some(own)),
         };
         let reports = LoadReports::from([((location.node.id.clone(), location.shard), report)]);
         self.now += SAMPLE_INTERVAL;
@@ -90,13 +82,15 @@ impl Scaler {
 }
 
 #[test]
-fn sustained_cpu_moves_up_one_size_at_a_time_and_quiet_moves_down() {
-    let mut scaler = Scaler::new();
-    scaler.script.register_node("medium-1");
-    assert_eq!(
-        scaler.run_load(100, BUSY),
-        [(3, Size::Medium), (6, Size::Large)]
-    );
+fn sustained_cpu_moves_to_the_size_that_it_needs_and_quiet_moves_down() {
+    let create_scaler = || {
+        let mut scaler = Scaler::new();
+        scaler.script.register_node("medium-1");
+        scaler
+    };
+    assert_eq!(create_scaler().run_load(100, BUSY), [(3, Size::Medium)]);
+    let mut scaler = create_scaler();
+    assert_eq!(scaler.run_load(100, (1700, 0, 0, 1)), [(3, Size::Large)]);
     assert_eq!(
         scaler.run_load(999, IDLE),
         [(60, Size::Medium), (120, Size::Small)]
@@ -120,15 +114,6 @@ fn thrashing_cache_moves_up_and_stays_while_its_pages_are_in_use() {
     assert_eq!(scaler.run_load(3, (10, 600, 400, 32)), [(3, Size::Large)]);
     assert_eq!(scaler.run_load(3600, (10, 1000, 0, 100)), []);
     assert_eq!(scaler.run_load(60, (10, 1000, 0, 10)), [(60, Size::Small)]);
-}
-
-#[test]
-fn saturated_thread_moves_its_competitors_but_not_an_unrelated_database() {
-    let mut scaler = Scaler::new();
-    scaler.neighbor_cpu_ms = vec![850];
-    assert_eq!(scaler.run_load(60, SMALL_WRITES), []);
-    scaler.neighbor_cpu_ms = vec![100; 8];
-    assert_eq!(scaler.run_load(3, SMALL_WRITES), [(3, Size::Large)]);
 }
 
 #[test]

@@ -389,10 +389,8 @@ fn handoff_to_a_named_node_is_tried_once() {
 fn drain_replaces_the_autoscalers_handoff_and_ends_with_the_drain() {
     let mut script = Script::create_running();
     let request = HandoffRequest {
-        requester: HandoffRequester::Autoscaler,
         size: Some(Size::Large),
-        node: None,
-        policy: None,
+        ..HandoffRequest::new(HandoffRequester::Autoscaler)
     };
     script
         .edit_database(DatabaseCommand::RequestHandoff(request))

@@ -51,10 +51,8 @@ fn wakes_fill_nodes_in_proportion_and_only_the_autoscaler_waits_for_room() {
     assert_eq!(count_writers(&script), [2, 6, 1, 1]);
 
     let request = DatabaseCommand::RequestHandoff(HandoffRequest {
-        requester: HandoffRequester::Autoscaler,
         size: Some(Size::Large),
-        node: None,
-        policy: None,
+        ..HandoffRequest::new(HandoffRequester::Autoscaler)
     });
     assert!(matches!(
         script.edit_database(request),

@@ -90,6 +90,7 @@ pub fn build_create_command(name: &str) -> Command {
         },
         inherits_session_state: true,
         is_autoscaled: true,
+        rebalancing: Default::default(),
         retention_ms: 86_400_000,
         acceptor_count: 3,
     }))
@@ -101,10 +102,9 @@ pub fn apply_command(catalog: &mut Catalog, command: Command) -> Outcome {
 
 pub fn build_handoff_command(size: Option<Size>, node: Option<&str>) -> DatabaseCommand {
     DatabaseCommand::RequestHandoff(HandoffRequest {
-        requester: HandoffRequester::Operator,
         size,
         node: node.map(NodeId::from),
-        policy: None,
+        ..HandoffRequest::new(HandoffRequester::Operator)
     })
 }
 

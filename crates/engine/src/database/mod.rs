@@ -40,6 +40,8 @@ pub struct Database {
 pub struct Statistics {
     /// The time that its thread, the workers and the executors have spent in SQLite for this database.
     pub cpu_time: Duration,
+    /// The part of `cpu_time` on other threads than its own.
+    pub offloaded_time: Duration,
     /// Page reads that missed SQLite's own small cache and were served from the shared one.
     pub hit_count: u64,
     pub miss_count: u64,
@@ -316,10 +318,10 @@ impl Database {
             executors,
             ..
         } = &*self.shared;
+        let offloaded_time = workers.get_cpu_time() + executors.get_cpu_time();
         Statistics {
-            cpu_time: task_context.cpu_share.get_total_time()
-                + workers.get_cpu_time()
-                + executors.get_cpu_time(),
+            cpu_time: task_context.cpu_share.get_total_time() + offloaded_time,
+            offloaded_time,
             worker_query_count: workers.job_count.get(),
             executor_batch_count: self.shared.executor_batch_count.get(),
             hit_count: store.hit_count.get() + workers.get_hit_count() + executors.get_hit_count(),

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::handoff::PhaseDurations;
 use super::session::PinReason;
+use super::thread_load::ThreadLoad;
 use super::usage::{UsageReport, UsageReportId};
 use crate::service::define_service;
 use crate::version::{FieldSince, VariantSince};
@@ -47,6 +48,9 @@ pub enum ComputeRequest {
     /// its election at its first message from a gateway or the controller, or after [`MAX_PENDING_TIME`].
     #[serde(with = "VariantSince::<7>")]
     CreateWriters(Vec<WriterSpec>),
+    /// Reports on the shard's thread since the previous call.
+    #[serde(with = "VariantSince::<7>")]
+    TakeThreadLoad(()),
 }
 
 /// The settings of a writer that can change while it runs. The highest revision wins.
@@ -234,4 +238,6 @@ pub enum ComputeResponse {
     HasLeases,
     /// No attached gateway has a session, but one that is not attached may. Poll the gateways.
     LeasesUnknown,
+    #[serde(with = "VariantSince::<7>")]
+    ThreadLoad(ThreadLoad),
 }

@@ -25,4 +25,5 @@ pub mod log_feed;
 pub mod page_server;
 pub mod probe;
 pub mod session;
+pub mod thread_load;
 pub mod usage;

@@ -159,12 +159,7 @@ impl State {
             .unwrap();
         state.update_host(OLD, |host| host.has_executed = false);
 
-        let request = HandoffRequest {
-            requester: HandoffRequester::Operator,
-            size: None,
-            node: None,
-            policy: None,
-        };
+        let request = HandoffRequest::new(HandoffRequester::Operator);
         state
             .edit_database(DatabaseCommand::RequestHandoff(request))
             .unwrap();

@@ -167,12 +167,7 @@ fn check_notices(case: LinkCase, node: NodeIndex, peers: &[NodeIndex]) {
 }
 
 async fn request_handoff(database: DatabaseId) {
-    let command = DatabaseCommand::RequestHandoff(HandoffRequest {
-        requester: HandoffRequester::Operator,
-        size: None,
-        node: None,
-        policy: None,
-    });
+    let command = DatabaseCommand::RequestHandoff(HandoffRequest::new(HandoffRequester::Operator));
     let raft = &get_cluster().raft;
     while raft
         .propose(Command::Database(database, command.clone()))

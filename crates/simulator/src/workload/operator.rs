@@ -52,6 +52,7 @@ pub fn build_create_command(name: &str, settings: DatabaseSettings) -> Command {
         settings,
         inherits_session_state: false,
         is_autoscaled: false,
+        rebalancing: Default::default(),
         retention_ms: 86_400_000,
         acceptor_count: 3,
     }))
@@ -103,10 +104,9 @@ async fn request_handoff(database: DatabaseId) {
     let nodes = get_cluster().list_nodes(Role::Compute);
     let policies = [SessionStatePolicy::Pin, SessionStatePolicy::Migrate];
     let request = HandoffRequest {
-        requester: HandoffRequester::Operator,
-        size: None,
         node: draw_bool(20).then(|| choose(&nodes).get_id()),
         policy: draw_bool(20).then(|| choose(&policies)),
+        ..HandoffRequest::new(HandoffRequester::Operator)
     };
     propose_edit(database, Some(DatabaseCommand::RequestHandoff(request))).await;
 }

@@ -124,6 +124,12 @@ store_enums! {
     LoginAccess { 0 => ReadOnly, 1 => ReadWrite }
 
     HandoffRequester { 0 => Operator, 1 => Drain, 2 => Autoscaler, 3 => LinkFault }
+    HandoffReason {
+        0 since 7 => HighCpu, 1 since 7 => Burst, 2 since 7 => CacheMisses, 3 since 7 => Quiet,
+        4 since 7 => PeakSize, 5 since 7 => FixedSize, 6 since 7 => OverloadedThread,
+        7 since 7 => SlowHost, 8 since 7 => WriterCount, 9 since 7 => ClientZone,
+    }
+    Rebalancing { 0 => FollowAutoscale, 1 since 7 => On, 2 since 7 => Off }
     HandoffState { 0 => InProgress, 1 => Cancelling, 2 => Completed, 3 => Cancelled, 4 => Failed }
 
     Health { 0 => Up, 1 => Down, 2 => Expired }
@@ -186,12 +192,14 @@ store_structs! {
         next_acceptors, leaving_acceptors, page_servers, uploader, lifecycle, history, handoffs,
         cleanups, inherits_session_state since 2 = has_initial_policy(settings),
         usage since 2, is_suspended since 3, logins since 5, lineage since 5,
+        rebalancing since 7,
     }
     Login { name, verifier, grant }
     LoginGrant { id, access }
     NewDatabase {
         name, verifier, size, settings, is_autoscaled, retention_ms, acceptor_count,
         inherits_session_state since 2 = has_initial_policy(settings),
+        rebalancing since 7,
     }
     ScramVerifier { salt, iteration_count, stored_key, server_key }
     DatabaseSettings {
@@ -211,6 +219,7 @@ store_structs! {
         resets_session_state since 2 = session_state == Some(SessionStatePolicy::Pin),
         default_isolation since 5,
         limits since 5,
+        rebalancing since 7,
     }
 
     Assignment { writer, grant, serving_term, lost_writer, failed_start_count, candidate, stop }
@@ -223,7 +232,7 @@ store_structs! {
     Stop { id, is_wake_requested, is_seal_deferred since 4 }
 
     Candidate { instance, grant, is_contested }
-    HandoffRequest { requester, size, node, policy }
+    HandoffRequest { requester, size, node, policy, shard since 7, reason since 7 }
     Handoff {
         id, request, size, state, from_node, to_nodes, failure, requested_at_us, ended_at_us,
         phases, abandoned_phases since 2, writer_id_offset since 7,

@@ -25,6 +25,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
     use DatabaseCommand as Edit;
     let edit = |command| Command::Database(DatabaseId(300), command);
     let request = |request| edit(Edit::Writer(WriterId(301), request));
+    let request_move = |reason| edit(Edit::RequestHandoff(HandoffRequest { shard: Some(3), reason: Some(reason), ..build_request(HandoffRequester::Autoscaler) }));
     let restore = |step| Command::Restore(Epoch(2), step);
     let edit_history = |command| Command::History(DatabaseId(302), command);
     let (term, candidate, stop) = (Term(303), WriterId(304), Revision(305));
@@ -62,6 +63,18 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
             },
             ..SettingsPatch::default()
         }))),
+        ("turn_rebalancing_on", edit(Edit::UpdateSettings(SettingsPatch { rebalancing: Some(Rebalancing::On), ..SettingsPatch::default() }))),
+        ("turn_rebalancing_off", edit(Edit::UpdateSettings(SettingsPatch { rebalancing: Some(Rebalancing::Off), ..SettingsPatch::default() }))),
+        ("move_for_high_cpu", request_move(HandoffReason::HighCpu)),
+        ("move_for_burst", request_move(HandoffReason::Burst)),
+        ("move_for_cache_misses", request_move(HandoffReason::CacheMisses)),
+        ("move_for_quiet", request_move(HandoffReason::Quiet)),
+        ("move_for_peak_size", request_move(HandoffReason::PeakSize)),
+        ("move_for_fixed_size", request_move(HandoffReason::FixedSize)),
+        ("move_for_overloaded_thread", request_move(HandoffReason::OverloadedThread)),
+        ("move_for_slow_host", request_move(HandoffReason::SlowHost)),
+        ("move_for_writer_count", request_move(HandoffReason::WriterCount)),
+        ("move_for_client_zone", request_move(HandoffReason::ClientZone)),
         ("set_build", Command::SetBuild {
             node: "g1".into(), incarnation: Revision(306),
             build: Build { name: "0.2.0".into(), versions: VersionRange::new(2, 3) },
@@ -484,6 +497,7 @@ fn build_settings_patch() -> SettingsPatch {
         default_isolation: None,
         limits: LimitsPatch::default(),
         is_autoscaled: Some(true),
+        rebalancing: None,
         retention_ms: Some(52),
     }
 }
@@ -496,6 +510,7 @@ fn build_definition() -> NewDatabase {
         settings: build_settings(ConcurrencyControl::Hybrid),
         inherits_session_state: true,
         is_autoscaled: false,
+        rebalancing: Rebalancing::default(),
         retention_ms: 53,
         acceptor_count: 3,
     }
@@ -510,6 +525,7 @@ fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
         settings: build_settings(ConcurrencyControl::Optimistic),
         inherits_session_state: true,
         is_autoscaled: true,
+        rebalancing: Rebalancing::default(),
         is_suspended: false,
         logins: thin_vec![],
         lineage: None,
@@ -588,10 +604,10 @@ fn build_assignment() -> Assignment {
 
 fn build_request(requester: HandoffRequester) -> HandoffRequest {
     HandoffRequest {
-        requester,
         size: Some(Size::Large),
         node: Some("c2".into()),
         policy: Some(SessionStatePolicy::Migrate),
+        ..HandoffRequest::new(requester)
     }
 }
 

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use tenure_protocol::Size;
-use tenure_protocol::messages::compute_control::{ShardLoad, WriterLoad};
+use tenure_protocol::messages::compute_control::WriterLoad;
 
-/// CPU figures are the fraction of the interval that a thread spent in SQLite. Networking comes on
-/// top, so a thread is saturated well below 1.
-const HIGH_CPU: f64 = 0.5;
-const SATURATED_SHARD_CPU: f64 = 0.7;
+use crate::catalog::HandoffReason;
+
+/// CPU figures are in cores, and count the time in SQLite. Networking comes on top, so a size is
+/// full this far below its number of cores.
+const CPU_HEADROOM: f64 = 0.5;
 const LOW_CPU: f64 = 0.02;
+/// A size that the autoscaler chose is too large below this fraction of the next smaller one's limit.
+const LOW_CPU_FRACTION: f64 = 0.2;
 /// Pages per second. A writer that reads fewer in all cannot come under cache pressure.
 const HIGH_FETCH_RATE: f64 = 100.0;
 const HIGH_FETCH_RATIO: f64 = 0.05;
@@ -20,54 +23,67 @@ pub(super) enum Demand {
     /// The next smaller size would do.
     Low,
     Steady,
-    High,
+    /// It needs this size, which is larger than its node's unless that is the largest.
+    High(Size, HandoffReason),
 }
 
-pub(super) struct ShardSample {
-    interval: Duration,
-    /// On a saturated thread, a writer that used this much CPU is among those that compete for it.
-    contended_cpu: Option<f64>,
+fn get_cpu_limit(size: Size) -> f64 {
+    f64::from(size.get_core_count()) - CPU_HEADROOM
 }
 
-impl ShardSample {
-    pub fn new(load: &ShardLoad) -> Self {
-        let interval = load.interval.max(Duration::from_millis(1));
-        let iter_cpu = || (load.writers.iter()).map(|it| it.cpu_time.div_duration_f64(interval));
-        let total_cpu: f64 = iter_cpu().sum();
-        let busy_count = iter_cpu().filter(|cpu| *cpu >= LOW_CPU).count().max(1);
-        let fair_share = total_cpu / busy_count as f64;
-        Self {
-            interval,
-            contended_cpu: (total_cpu >= SATURATED_SHARD_CPU)
-                .then_some((fair_share / 2.0).max(LOW_CPU)),
-        }
-    }
+fn find_smallest_size(is_sufficient: impl Fn(Size) -> bool) -> Size {
+    let mut sizes = Size::ALL.into_iter();
+    sizes.find(|it| is_sufficient(*it)).unwrap_or(Size::Large)
+}
 
-    /// `smaller_size` is where a move down from `size` would go.
-    pub fn classify_demand(
-        &self,
-        load: &WriterLoad,
-        size: Size,
-        smaller_size: Option<Size>,
-    ) -> Demand {
-        let cpu = load.cpu_time.div_duration_f64(self.interval);
-        let fetch_rate = load.fetched_page_count as f64 / self.interval.as_secs_f64();
-        let read_rate = fetch_rate + load.hit_count as f64 / self.interval.as_secs_f64();
+pub(super) fn find_size_for(cores: f64) -> Size {
+    find_smallest_size(|size| cores < get_cpu_limit(size))
+}
+
+pub(super) struct Sample<'a> {
+    pub load: &'a WriterLoad,
+    pub interval: Duration,
+    /// Of the writer's node, and where a move down from it would go.
+    pub size: Size,
+    pub smaller_size: Option<Size>,
+    /// Whether the autoscaler chose `size`.
+    pub is_raised: bool,
+    pub data_size_bytes: u64,
+}
+
+impl Sample<'_> {
+    pub fn classify_demand(&self) -> Demand {
+        let (load, interval) = (self.load, self.interval.max(Duration::from_millis(1)));
+        let cpu = load.cpu_time.div_duration_f64(interval);
+        let fetch_rate = load.fetched_page_count as f64 / interval.as_secs_f64();
+        let read_rate = fetch_rate + load.hit_count as f64 / interval.as_secs_f64();
         let fills_cache = |size: Size| {
             load.cached_size_bytes as f64 >= FULL_CACHE * size.get_cache_size_bytes() as f64
         };
         // A cache with room is only warming up, and a larger one would not be faster.
-        let is_thrashing =
-            fills_cache(size) && fetch_rate >= HIGH_FETCH_RATE.max(HIGH_FETCH_RATIO * read_rate);
+        let is_thrashing = fills_cache(self.size)
+            && fetch_rate >= HIGH_FETCH_RATE.max(HIGH_FETCH_RATIO * read_rate);
         // An absence of misses says nothing about a smaller cache.
         let fits_smaller_cache =
-            read_rate < HIGH_FETCH_RATE || !smaller_size.is_some_and(fills_cache);
-        if is_thrashing || cpu >= HIGH_CPU || self.contended_cpu.is_some_and(|min| cpu >= min) {
-            Demand::High
-        } else if cpu < LOW_CPU && fits_smaller_cache {
+            read_rate < HIGH_FETCH_RATE || !self.smaller_size.is_some_and(fills_cache);
+        let low_cpu = (self.smaller_size.filter(|_| self.is_raised))
+            .map_or(LOW_CPU, |size| LOW_CPU_FRACTION * get_cpu_limit(size));
+        if is_thrashing {
+            let size = self.find_cache_size(fetch_rate / read_rate);
+            Demand::High(size.max(find_size_for(cpu)), HandoffReason::CacheMisses)
+        } else if cpu >= get_cpu_limit(self.size) {
+            Demand::High(find_size_for(cpu), HandoffReason::HighCpu)
+        } else if cpu < low_cpu && fits_smaller_cache {
             Demand::Low
         } else {
             Demand::Steady
         }
+    }
+
+    /// Most hits are on the upper levels of trees, so a load that misses a quarter of its reads
+    /// misses most leaves. Its working set may then be all of its data.
+    fn find_cache_size(&self, miss_ratio: f64) -> Size {
+        let working_set_bytes = self.data_size_bytes * u64::from(miss_ratio >= 0.25);
+        find_smallest_size(|it| it > self.size && it.get_cache_size_bytes() >= working_set_bytes)
     }
 }

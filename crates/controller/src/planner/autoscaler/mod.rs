@@ -1,46 +1,61 @@
-//! Resizes databases by their load, [balances](balancer) the nodes of each size, and keeps a
-//! database's traffic [in one zone](locality).
+//! Follows the load with handoffs, in rounds of two lengths.
 //!
-//! Each round classifies every writer's [demand](demand). A few seconds of high demand move a
-//! database up one size, and a quiet period of low demand moves it down one. A move down that has
-//! to be undone doubles the next quiet period, so a periodic load settles on the larger size.
+//! | Round | Input | Decides |
+//! | --- | --- | --- |
+//! | Four times a second | The [threads] and their busiest writers | Moves off an [overload]ed thread or a slow host, and for a burst |
+//! | Once a second | The [demand] of every writer | [Sizes](sizing), moves that even out the nodes' [counts], and [locality] |
 //!
-//! A writer of a fixed size that an outage or a drain has displaced returns once a node of that size
-//! has been available for a quiet period.
-//!
-//! All of this state is advisory. A new leader starts without it, which only delays its decisions.
+//! Every move of a busy writer first [reserves](reservations) its thread. All of this state is advisory.
+//! A new leader starts without it, which only delays its decisions.
 
-mod balancer;
+mod counts;
 mod demand;
 mod locality;
+mod overload;
+mod reservations;
+mod sizing;
+mod threads;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tenure_protocol::messages::compute_control::ShardLoad;
-use tenure_protocol::{DatabaseId, HandoffId, NodeId, Revision, Size, WriterId};
+use tenure_protocol::page::PAGE_SIZE;
+use tenure_protocol::{ClusterVersion, DatabaseId, NodeId, Revision, Size, WriterId};
 
-use self::balancer::Balancer;
-use self::demand::{Demand, ShardSample};
+use self::counts::{CountBalancer, CountRound};
+use self::demand::{Demand, Sample};
 use self::locality::Locality;
+use self::overload::{OverloadBalancer, Round};
+use self::reservations::Reservations;
+use self::sizing::{Decision, HOLD_FACTOR, History, is_held};
+use self::threads::Hosts;
+pub use self::threads::ThreadReports;
+use super::placement::ThreadDemands;
 use crate::catalog::{
-    Catalog, Database, DatabaseCommand, Handoff, HandoffRequest, HandoffRequester, HandoffState,
-    NodeEntry,
+    Catalog, Database, DatabaseCommand, Handoff, HandoffReason, HandoffRequest, HandoffRequester,
+    HandoffState,
 };
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-const SCALE_UP_AFTER: Duration = Duration::from_secs(3);
-/// How long a postponed handoff, whose candidate costs memory and messages, outlasts its reason.
-const WITHDRAW_AFTER: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_secs(10);
-/// The number of quiet periods for which an operator's choice stands, and a move down is remembered.
-const HOLD_FACTOR: u32 = 10;
-const MAX_QUIET_FACTOR: u32 = 64;
-/// At most this many writers of a fixed size start their return to it in one round.
-const MAX_RETURN_COUNT: usize = 32;
+pub const THREAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// From this version on, compute nodes report their threads, and a request has a thread and a reason.
+pub const FIRST_WITH_THREAD_LOADS: ClusterVersion = ClusterVersion(7);
 
 /// The load of each compute shard that answered in one round.
 pub type LoadReports = BTreeMap<(NodeId, u16), ShardLoad>;
+type Commands = Vec<(DatabaseId, DatabaseCommand)>;
+
+/// What has lately kept the autoscaler from ending an overload.
+#[derive(Clone, Debug, Default)]
+pub struct Obstacles {
+    /// The busy databases that a session pins.
+    pub pinned_ids: Vec<DatabaseId>,
+    /// The nodes with an overloaded thread whose writers no other thread has room for.
+    pub crowded_nodes: Vec<NodeId>,
+    /// The nodes that get too little of their host's CPU.
+    pub slow_nodes: Vec<NodeId>,
+}
 
 #[derive(Clone, Debug)]
 pub struct Autoscaler {
@@ -51,27 +66,11 @@ pub struct Autoscaler {
     settled_revision: Revision,
     /// Omits the databases for which no decision can be due.
     histories: BTreeMap<DatabaseId, History>,
-    balancer: Balancer,
+    hosts: Hosts,
+    reservations: Reservations,
+    overload_balancer: OverloadBalancer,
+    count_balancer: CountBalancer,
     locality: Locality,
-}
-
-#[derive(Clone, Debug, Default)]
-struct History {
-    writer: WriterId,
-    /// How long demand has been high, low, and anything but high, without interruption.
-    high_time: Duration,
-    low_time: Duration,
-    non_high_time: Duration,
-    /// How long a displaced writer of a fixed size has had a node to return to.
-    returnable_time: Duration,
-    /// The quiet period is doubled this often.
-    backoff_count: u32,
-    /// A move up before this time undoes a move down.
-    flap_window_end: Duration,
-    paused_until: Duration,
-    requested_at: Duration,
-    is_withdrawing: bool,
-    last_ended_handoff: Option<HandoffId>,
 }
 
 impl Autoscaler {
@@ -81,7 +80,10 @@ impl Autoscaler {
             recent_revisions: VecDeque::new(),
             settled_revision: Revision::ZERO,
             histories: BTreeMap::new(),
-            balancer: Balancer::default(),
+            hosts: Hosts::default(),
+            reservations: Reservations::default(),
+            overload_balancer: OverloadBalancer::default(),
+            count_balancer: CountBalancer::default(),
             locality: Locality::default(),
         }
     }
@@ -89,13 +91,59 @@ impl Autoscaler {
     /// Includes `database` in the next round. Call it for each awake database at the start, and
     /// whenever an entry changes: an idle writer is in no report.
     pub fn watch_database(&mut self, database: &Database) {
-        self.histories.entry(database.id).or_insert_with(|| {
-            let mut ended = database.handoffs.iter().filter(|it| !it.is_active());
-            History {
-                last_ended_handoff: ended.next_back().map(|handoff| handoff.id),
-                ..History::default()
-            }
+        self.get_history(database);
+    }
+
+    fn get_history(&mut self, database: &Database) -> &mut History {
+        (self.histories.entry(database.id)).or_insert_with(|| History::new(database))
+    }
+
+    /// Returns the latest measurements, for [`Placer::set_demands`](super::Placer::set_demands).
+    pub fn build_demands(&self) -> ThreadDemands {
+        self.hosts.build_demands()
+    }
+
+    pub fn list_obstacles(&self) -> Obstacles {
+        let slow_hosts = self.hosts.iter().filter(|(_, host)| host.is_slow());
+        Obstacles {
+            pinned_ids: self.overload_balancer.pinned_at.keys().copied().collect(),
+            crowded_nodes: self.overload_balancer.crowded_at.keys().cloned().collect(),
+            slow_nodes: slow_hosts.map(|(id, _)| id.clone()).collect(),
+        }
+    }
+
+    /// Call it once for each [`THREAD_SAMPLE_INTERVAL`], after the previous commands have been applied.
+    pub fn plan_thread_round(
+        &mut self,
+        catalog: &Catalog,
+        reports: &ThreadReports,
+        now: Duration,
+    ) -> Commands {
+        self.hosts.record_reports(catalog, reports, now);
+        (self.reservations).expire_moves(catalog, &mut self.hosts, now);
+        let plan = self.overload_balancer.plan_moves(Round {
+            catalog,
+            hosts: &self.hosts,
+            reservations: &mut self.reservations,
+            is_movable: &|it| is_movable(it, &self.histories, self.settled_revision, now),
+            now,
         });
+        for (id, size) in plan.needed_sizes {
+            if let Some(database) = catalog.get_database(id) {
+                self.get_history(database).record_needed_size(size);
+            }
+        }
+        let request_move = |planned: overload::PlannedMove| {
+            let database = catalog.get_database(planned.database)?;
+            let (history, is_move_up) = (self.get_history(database), planned.size > database.size);
+            history.record_request(is_move_up, now);
+            let size = (planned.reason == HandoffReason::Burst).then_some(planned.size);
+            size.inspect(|size| history.record_needed_size(*size));
+            let (node, shard) = planned.target.thread;
+            let command = build_request(catalog, planned.reason, size, Some((node, Some(shard))));
+            Some((database.id, command))
+        };
+        plan.moves.into_iter().filter_map(request_move).collect()
     }
 
     /// Call it once for each [`SAMPLE_INTERVAL`]. A command that is lost is planned again later.
@@ -104,13 +152,22 @@ impl Autoscaler {
         catalog: &Catalog,
         reports: &LoadReports,
         now: Duration,
-    ) -> Vec<(DatabaseId, DatabaseCommand)> {
+    ) -> Commands {
         let hold_time = self.quiet_period * HOLD_FACTOR;
         let revisions = &mut self.recent_revisions;
         revisions.push_back((now, catalog.get_revision()));
         while let Some((_, revision)) = revisions.pop_front_if(|(at, _)| *at + hold_time <= now) {
             self.settled_revision = revision;
         }
+        let mut commands = self.plan_sizes(catalog, reports, now);
+        self.locality.record_reports(catalog, reports);
+        self.plan_count_moves(catalog, reports, now, &mut commands);
+        let reader_ids = self.locality.take_remote_readers(catalog).into_iter();
+        commands.extend(reader_ids.map(|id| (id, DatabaseCommand::LocalizePageServers)));
+        commands
+    }
+
+    fn plan_sizes(&mut self, catalog: &Catalog, reports: &LoadReports, now: Duration) -> Commands {
         let demands = self.classify_writers(catalog, reports);
         let (mut commands, mut return_count) = (Vec::new(), 0);
         self.histories.retain(|id, history| {
@@ -118,6 +175,8 @@ impl Autoscaler {
                 return false;
             };
             let Some(writer) = database.get_assignment().map(|it| &it.writer.location) else {
+                let command = history.plan_next_wake(catalog, database, self.settled_revision);
+                commands.extend(command.map(|command| (*id, command)));
                 return false;
             };
             let Some(size) = catalog.get_nodes()[&writer.node.id].registration.size else {
@@ -130,6 +189,8 @@ impl Autoscaler {
             let mut decision = Decision {
                 catalog,
                 database,
+                hosts: &self.hosts,
+                reservations: &mut self.reservations,
                 history,
                 size,
                 quiet_period: self.quiet_period,
@@ -140,45 +201,39 @@ impl Autoscaler {
             commands.extend(decision.choose_command().map(|command| (*id, command)));
             decision.needs_history()
         });
-        self.locality.record_reports(catalog, reports);
-        self.plan_balancing(catalog, reports, now, &mut commands);
-        let reader_ids = self.locality.take_remote_readers(catalog).into_iter();
-        commands.extend(reader_ids.map(|id| (id, DatabaseCommand::LocalizePageServers)));
         commands
     }
 
-    fn plan_balancing(
+    fn plan_count_moves(
         &mut self,
         catalog: &Catalog,
         reports: &LoadReports,
         now: Duration,
-        commands: &mut Vec<(DatabaseId, DatabaseCommand)>,
+        commands: &mut Commands,
     ) {
         // An attempt counts whatever its outcome, so a pinned database does not block the others.
         let is_recent_placement = |handoff: &Handoff| {
             handoff.id.0 > self.settled_revision.0
                 && (is_operator_choice(handoff) || is_balancing_move(handoff))
         };
-        let is_movable = |database: &Database| {
-            database.is_autoscaled
-                && database.get_active_handoff().is_none()
-                && !database.handoffs.iter().any(is_recent_placement)
-                && (self.histories.get(&database.id)).is_none_or(|it| now >= it.paused_until)
-                && commands.iter().all(|(id, _)| *id != database.id)
+        let mut round = CountRound {
+            catalog,
+            hosts: &self.hosts,
+            reservations: &mut self.reservations,
+            locality: &self.locality,
+            is_movable: &|database| {
+                database.is_rebalanced()
+                    && is_movable(database, &self.histories, self.settled_revision, now)
+                    && !database.handoffs.iter().any(is_recent_placement)
+                    && commands.iter().all(|(id, _)| *id != database.id)
+            },
+            now,
         };
-        for (id, node) in self
-            .balancer
-            .plan_moves(catalog, reports, &self.locality, is_movable)
-        {
-            let history = self.histories.entry(id).or_default();
-            (history.requested_at, history.is_withdrawing) = (now, false);
-            let request = HandoffRequest {
-                requester: HandoffRequester::Autoscaler,
-                size: None,
-                node: Some(node),
-                policy: None,
-            };
-            commands.push((id, DatabaseCommand::RequestHandoff(request)));
+        for (id, target, reason) in self.count_balancer.plan_moves(&mut round, reports) {
+            if let Some(database) = catalog.get_database(id) {
+                self.get_history(database).record_request(false, now);
+            }
+            commands.push((id, build_request(catalog, reason, None, Some(target))));
         }
     }
 
@@ -192,16 +247,26 @@ impl Autoscaler {
             let Some(size) = catalog.get_nodes()[node].registration.size else {
                 continue;
             };
-            let (sample, smaller_size) =
-                (ShardSample::new(report), find_smaller_size(catalog, size));
+            let smaller_size = find_smaller_size(catalog, size);
             for load in &report.writers {
-                let demand = sample.classify_demand(load, size, smaller_size);
+                let Some(database) = catalog.get_database(load.database) else {
+                    continue;
+                };
+                let data_size = database.usage.reported.data_size;
+                let sample = Sample {
+                    load,
+                    interval: report.interval,
+                    size,
+                    smaller_size,
+                    is_raised: is_raised(database),
+                    data_size_bytes: data_size
+                        .map_or(0, |it| it.page_count as u64 * PAGE_SIZE as u64),
+                };
+                let demand = sample.classify_demand();
                 if demand != Demand::Low {
                     demands.insert(load.writer, demand);
                 }
-                if demand == Demand::High
-                    && let Some(database) = catalog.get_database(load.database)
-                {
+                if let Demand::High(..) = demand {
                     self.watch_database(database);
                 }
             }
@@ -210,189 +275,46 @@ impl Autoscaler {
     }
 }
 
-impl History {
-    fn record_demand(&mut self, writer: WriterId, demand: Demand) {
-        if std::mem::replace(&mut self.writer, writer) != writer {
-            (self.high_time, self.low_time, self.non_high_time) = Default::default();
-        }
-        let extend_if = |condition, time: &mut Duration| match condition {
-            true => *time += SAMPLE_INTERVAL,
-            false => *time = Duration::ZERO,
-        };
-        extend_if(demand == Demand::High, &mut self.high_time);
-        extend_if(demand == Demand::Low, &mut self.low_time);
-        extend_if(demand != Demand::High, &mut self.non_high_time);
-    }
-
-    fn double_quiet_period(&mut self) {
-        self.backoff_count = (self.backoff_count + 1).min(MAX_QUIET_FACTOR.ilog2());
-    }
+/// `target` is a node, and perhaps one of its threads.
+fn build_request(
+    catalog: &Catalog,
+    reason: HandoffReason,
+    size: Option<Size>,
+    target: Option<(NodeId, Option<u16>)>,
+) -> DatabaseCommand {
+    let (node, shard) = target.unzip();
+    DatabaseCommand::RequestHandoff(HandoffRequest {
+        size,
+        node,
+        shard: shard.flatten(),
+        reason: (catalog.get_version() >= FIRST_WITH_THREAD_LOADS).then_some(reason),
+        ..HandoffRequest::new(HandoffRequester::Autoscaler)
+    })
 }
 
-/// One round's decision for one awake database.
-struct Decision<'a> {
-    catalog: &'a Catalog,
-    database: &'a Database,
-    history: &'a mut History,
-    /// The size of the writer's node, which is not the database's if no such node had room.
-    size: Size,
-    quiet_period: Duration,
+fn is_movable(
+    database: &Database,
+    histories: &BTreeMap<DatabaseId, History>,
     settled_revision: Revision,
-    /// The returns to a fixed size that this round has requested.
-    return_count: &'a mut usize,
     now: Duration,
+) -> bool {
+    database.get_active_handoff().is_none()
+        && !is_held(database, settled_revision)
+        && (histories.get(&database.id)).is_none_or(|it| !it.is_paused(database, now))
 }
 
-impl Decision<'_> {
-    fn choose_command(&mut self) -> Option<DatabaseCommand> {
-        match self.database.handoffs.last() {
-            Some(handoff) if handoff.is_active() => return self.evaluate_active_handoff(handoff),
-            Some(handoff) => self.record_ended_handoff(handoff),
-            None => {}
-        }
-        if !self.database.is_autoscaled {
-            return self.plan_return();
-        }
-        if self.now < self.history.paused_until || self.is_held() {
-            return None;
-        }
-        let current_size = self.size;
-        if self.history.high_time >= SCALE_UP_AFTER {
-            let mut larger_sizes = Size::ALL.into_iter().filter(|size| *size > current_size);
-            let command = larger_sizes.find_map(|size| self.request_size(size))?;
-            if self.now < std::mem::take(&mut self.history.flap_window_end) {
-                self.history.double_quiet_period();
-            }
-            return Some(command);
-        }
-        // The size at creation is an operator's choice too, but only a guess at the load.
-        let is_new =
-            self.database.handoffs.is_empty() && self.database.id.0 > self.settled_revision.0;
-        if self.history.low_time < self.get_quiet_period() || is_new {
-            return None;
-        }
-        let command = self.request_size(find_smaller_size(self.catalog, self.size)?)?;
-        self.history.flap_window_end = self.now + self.get_quiet_period() * HOLD_FACTOR;
-        Some(command)
-    }
-
-    /// Moves a writer without autoscaling back to the database's size.
-    fn plan_return(&mut self) -> Option<DatabaseCommand> {
-        let (nodes, database) = (self.catalog.get_nodes(), self.database);
-        let source = &nodes[&database.get_assignment()?.writer.location.node.id];
-        // A link that is still recovering counts, or the writer would follow each of its faults.
-        let grade_links = |node: &NodeEntry| {
-            nodes
-                .get_connectivity(&node.link_faults, database)
-                .sort_grades()
-        };
-        let is_target = |node: &NodeEntry| {
-            node.registration.size == Some(database.size)
-                && node.is_eligible()
-                && node.has_writer_capacity()
-                && grade_links(node) <= grade_links(source)
-        };
-        let history = &mut *self.history;
-        match self.size != database.size && nodes.iter().any(is_target) {
-            true => history.returnable_time += SAMPLE_INTERVAL,
-            false => history.returnable_time = Duration::ZERO,
-        }
-        if history.returnable_time < self.quiet_period.max(SAMPLE_INTERVAL)
-            || self.now < history.paused_until
-            || *self.return_count >= MAX_RETURN_COUNT
-        {
-            return None;
-        }
-        history.returnable_time = Duration::ZERO;
-        *self.return_count += 1;
-        self.request_size(database.size)
-    }
-
-    fn get_quiet_period(&self) -> Duration {
-        self.quiet_period * (1 << self.history.backoff_count)
-    }
-
-    /// Returns whether an operator has chosen the database's size or node recently.
-    fn is_held(&self) -> bool {
-        self.database.handoffs.iter().any(|handoff| {
-            is_operator_choice(handoff)
-                && handoff.state == HandoffState::Completed
-                && handoff.id.0 > self.settled_revision.0
+/// Returns whether the autoscaler has moved `database` up since an operator last chose for it.
+fn is_raised(database: &Database) -> bool {
+    use HandoffReason::{Burst, CacheMisses, HighCpu, PeakSize};
+    let handoffs = database.handoffs.iter().rev();
+    (handoffs.filter(|it| it.state == HandoffState::Completed))
+        .take_while(|it| !is_operator_choice(it))
+        .any(|it| {
+            matches!(
+                it.request.reason,
+                Some(Burst | CacheMisses | HighCpu | PeakSize)
+            )
         })
-    }
-
-    fn request_size(&mut self, size: Size) -> Option<DatabaseCommand> {
-        let command = DatabaseCommand::RequestHandoff(HandoffRequest {
-            requester: HandoffRequester::Autoscaler,
-            size: Some(size),
-            node: None,
-            policy: None,
-        });
-        self.history.requested_at = self.now;
-        self.history.is_withdrawing = false;
-        super::has_effect(self.catalog, self.database, &command).then_some(command)
-    }
-
-    fn evaluate_active_handoff(&mut self, handoff: &Handoff) -> Option<DatabaseCommand> {
-        let history = &mut *self.history;
-        if is_operator_choice(handoff) {
-            // However long it is postponed, the hold counts from its end.
-            history.paused_until = self.now + self.quiet_period * HOLD_FACTOR;
-        }
-        if handoff.request.requester != HandoffRequester::Autoscaler {
-            return None;
-        }
-        if !self.database.is_autoscaled && handoff.request.restores_size(self.database) {
-            history.is_withdrawing |= self.now >= history.requested_at + WITHDRAW_AFTER;
-            return (history.is_withdrawing).then_some(DatabaseCommand::CancelHandoff(handoff.id));
-        }
-        let is_move_up = handoff.size > self.size;
-        let is_move_down = !is_move_up && !is_balancing_move(handoff);
-        let is_obsolete = match is_move_up {
-            true => history.non_high_time >= WITHDRAW_AFTER,
-            false => {
-                (is_move_down && history.low_time.is_zero())
-                    || self.now >= history.requested_at + WITHDRAW_AFTER
-            }
-        };
-        if !is_obsolete && self.database.is_autoscaled {
-            return None;
-        }
-        if !std::mem::replace(&mut history.is_withdrawing, true) && is_move_down {
-            history.low_time = Duration::ZERO;
-            history.double_quiet_period();
-        }
-        Some(DatabaseCommand::CancelHandoff(handoff.id))
-    }
-
-    fn record_ended_handoff(&mut self, handoff: &Handoff) {
-        let history = &mut *self.history;
-        if history.last_ended_handoff.replace(handoff.id) == Some(handoff.id)
-            || handoff.request.requester != HandoffRequester::Autoscaler
-        {
-            return;
-        }
-        match handoff.state {
-            HandoffState::Failed => history.paused_until = self.now + RETRY_DELAY,
-            // An operator cancelled it.
-            HandoffState::Cancelled if !history.is_withdrawing => {
-                history.paused_until = self.now + self.quiet_period * HOLD_FACTOR;
-            }
-            _ => {}
-        }
-    }
-
-    fn needs_history(&self) -> bool {
-        let history = &*self.history;
-        let is_pending = self.size > Size::Small
-            || !history.high_time.is_zero()
-            || self.now < history.paused_until.max(history.flap_window_end);
-        let is_due = match self.database.is_autoscaled {
-            true => is_pending,
-            false => self.size != self.database.size,
-        };
-        is_due || self.database.get_active_handoff().is_some()
-    }
 }
 
 /// Returns the largest size below `size` that has a node to move to.
@@ -412,5 +334,5 @@ fn is_operator_choice(handoff: &Handoff) -> bool {
 }
 
 fn is_balancing_move(handoff: &Handoff) -> bool {
-    handoff.request.requester == HandoffRequester::Autoscaler && handoff.request.node.is_some()
+    handoff.request.requester == HandoffRequester::Autoscaler && handoff.request.size.is_none()
 }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use tenure_protocol::NodeId;
 
+use super::demands::ThreadDemands;
 use crate::catalog::{NodeEntry, Nodes, Placement};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct PendingLoads {
     by_node: BTreeMap<NodeId, i32>,
     by_shard: BTreeMap<(NodeId, u16), i32>,
+    pub demands: ThreadDemands,
 }
 
 impl PendingLoads {
@@ -17,6 +19,7 @@ impl PendingLoads {
         Self {
             by_node: BTreeMap::new(),
             by_shard: BTreeMap::new(),
+            demands: ThreadDemands::new(),
         }
     }
 
@@ -51,6 +54,10 @@ impl<'a> Fleet<'a> {
             nodes,
             pending_loads,
         }
+    }
+
+    pub fn get_demands(self) -> &'a ThreadDemands {
+        &self.pending_loads.demands
     }
 
     pub fn get_load(self, node: &NodeEntry) -> u32 {

@@ -5,6 +5,7 @@
 
 mod acceptors;
 mod balancing;
+mod demands;
 mod failovers;
 mod loads;
 mod page_servers;
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use tenure_protocol::{DatabaseId, Lsn, NodeId, Revision, Role};
 
 pub(super) use self::balancing::UnderloadedNodes;
+pub use self::demands::ThreadDemands;
 use self::loads::{Fleet, PendingLoads};
 pub(super) use self::writers::ZoneLoads;
 use crate::catalog::{
@@ -46,6 +48,10 @@ pub struct Reservation<'a> {
 }
 
 impl Placer {
+    pub fn set_demands(&self, demands: ThreadDemands) {
+        self.pending_loads.lock().demands.update_from(demands);
+    }
+
     /// The next wake of `id` prefers the zone of `gateway`.
     pub fn record_waking_gateway(&self, id: DatabaseId, gateway: &NodeId) {
         let mut gateways = self.waking_gateways.lock();
@@ -74,6 +80,9 @@ impl Placer {
         );
         if let Ok(Some(placement)) = &choice {
             pending_loads.add_placement(placement, 1);
+            if let (Command::Database(id, _), Some(chosen)) = (command, &placement.shard) {
+                (pending_loads.demands).reserve_thread(&chosen.node, chosen.shard, *id);
+            }
         }
         Reservation {
             placer: self,

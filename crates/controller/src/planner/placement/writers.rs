@@ -3,11 +3,12 @@
 //! A full node is avoided, and overcommitted if there is no better one: most writers are idle, so
 //! their number proves no shortage. Only the autoscaler waits for capacity. A writer goes to its
 //! clients' zone, unless that is twice as utilized as another. So the loss of one of three equal zones
-//! fails over at most about half of the writers.
+//! fails over at most about half of the writers. Within a zone, the [demand](super::demands) on each
+//! thread decides, and among about equal threads the number of writers.
 
 use std::collections::BTreeMap;
 
-use tenure_protocol::{Role, Size};
+use tenure_protocol::{DatabaseId, Role, Size};
 
 use super::loads::Fleet;
 use crate::catalog::{ComputeShard, Database, Handoff, HandoffRequester, NodeEntry};
@@ -72,7 +73,7 @@ impl<'a> Fleet<'a> {
         let page_server = page_servers.find(|node| node.is_up() && !is_avoided(node));
         let preferred_zone =
             client_zone.or(previous.and(page_server).and_then(NodeEntry::get_zone));
-        self.choose_shard(preferred_zone, |node| {
+        self.choose_shard(database.id, preferred_zone, |node| {
             let links = self.nodes.get_connectivity(&node.link_faults, database);
             Some((
                 (links.count_cuts(), node.is_draining, links.rank()),
@@ -89,21 +90,24 @@ impl<'a> Fleet<'a> {
         database: &Database,
         handoff: &Handoff,
     ) -> Option<ComputeShard> {
-        let source = &self.nodes[&database.get_assignment()?.writer.location.node.id];
+        let writer = &database.get_assignment()?.writer.location;
+        let source = &self.nodes[&writer.node.id];
         let source_links = self.nodes.get_connectivity(&source.link_faults, database);
         let may_overcommit = match handoff.request.requester {
             HandoffRequester::Operator | HandoffRequester::Drain => true,
             HandoffRequester::Autoscaler => false,
             HandoffRequester::LinkFault => source_links.count_cuts() > 0,
         };
-        self.choose_shard(source.get_zone(), |node| {
+        let chosen = self.choose_shard(database.id, source.get_zone(), |node| {
             let (id, links) = (
                 node.get_id(),
                 self.nodes.get_connectivity(&node.link_faults, database),
             );
             let is_allowed = node.is_eligible()
-                && id != source.get_id()
-                && handoff.accepts_node(node)
+                && match id == source.get_id() {
+                    true => handoff.changes_thread_of(writer),
+                    false => handoff.accepts_node(node),
+                }
                 && handoff.accepts_connectivity(links, source_links)
                 && (may_overcommit || self.has_writer_capacity(node));
             is_allowed.then(|| {
@@ -114,13 +118,17 @@ impl<'a> Fleet<'a> {
                     links.sort_grades(),
                 )
             })
-        })
+        })?;
+        let shard = handoff.request.shard.unwrap_or(chosen.shard);
+        (shard < self.nodes[&chosen.node].registration.shard_count)
+            .then_some(ComputeShard { shard, ..chosen })
     }
 
     /// The writer that a restore gives an open log never starts. A failover replaces it.
     pub(super) fn choose_placeholder_writer(self) -> Option<ComputeShard> {
         // The node may restart with fewer shards before the restore finishes.
-        (self.choose_shard(None, |_| Some(()))).map(|chosen| ComputeShard { shard: 0, ..chosen })
+        (self.choose_shard(DatabaseId::ZERO, None, |_| Some(())))
+            .map(|chosen| ComputeShard { shard: 0, ..chosen })
     }
 
     fn has_writer_capacity(self, node: &NodeEntry) -> bool {
@@ -133,10 +141,11 @@ impl<'a> Fleet<'a> {
         (!has_capacity, node.rank_size(size))
     }
 
-    /// Among the nodes that are up and have the lowest rank, chooses a zone, then the least loaded node,
-    /// then shard. `rank_node` returns `None` for a node that does not qualify.
+    /// Among the nodes that are up and have the lowest rank, chooses a zone, then a node and a shard for
+    /// database `id`. `rank_node` returns `None` for a node that does not qualify.
     fn choose_shard<R: Ord>(
         self,
+        id: DatabaseId,
         preferred_zone: Option<&str>,
         rank_node: impl Fn(&NodeEntry) -> Option<R>,
     ) -> Option<ComputeShard> {
@@ -151,17 +160,23 @@ impl<'a> Fleet<'a> {
 
         let zones = ZoneLoads::from_iter(best_nodes.iter().copied());
         let preferred_zone = preferred_zone.filter(|zone| zones.has_room(zone));
+        let (demands, demand) = (self.get_demands(), self.get_demands().get_demand(id));
+        let iter_levels = |node: &'a NodeEntry| {
+            demands.iter_levels(node.get_id(), node.registration.shard_count, demand)
+        };
         let (node, _) = best_nodes.into_iter().min_by_key(|(node, load)| {
             (
                 preferred_zone.is_none() || node.get_zone() != preferred_zone,
                 zones.compute_utilization(node.get_zone(), 0),
+                iter_levels(node).map(|(_, level)| level).min(),
                 node.compute_utilization(*load),
             )
         })?;
-        let shards = 0..node.registration.shard_count;
+        let (shard, _) = iter_levels(node)
+            .min_by_key(|(shard, level)| (*level, self.get_shard_load(node, *shard)))?;
         Some(ComputeShard {
             node: node.get_id().clone(),
-            shard: shards.min_by_key(|shard| self.get_shard_load(node, *shard))?,
+            shard,
         })
     }
 }

@@ -202,7 +202,10 @@ impl Call for ComputeRequest {
             Self::GetOldestSnapshot(id) => (compute.get_writer(id))
                 .and_then(|writer| writer.update_oldest_snapshot())
                 .map_or(ComputeResponse::Busy, ComputeResponse::OldestSnapshot),
-            Self::TakeLoad | Self::GetUsage { .. } | Self::CountLateReaders => {
+            Self::TakeLoad
+            | Self::TakeThreadLoad(_)
+            | Self::GetUsage { .. }
+            | Self::CountLateReaders => {
                 unreachable!("the simulated controller never sends {self:?}")
             }
             Self::ListWriters => {
