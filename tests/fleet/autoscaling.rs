@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tokio_postgres::Client;
 
 use crate::support::{TestCluster, query_integer, wait_for_value, wait_until};
-use crate::{get_node_status, restart_with_flags, wait_for_node_count};
+use crate::{fetch_counter, get_node_status, restart_with_flags, wait_for_node_count};
 
 const CPU_BOUND_QUERY: &str = "WITH RECURSIVE numbers(n) AS \
     (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 300000) SELECT count(*) FROM numbers";
@@ -272,4 +272,33 @@ async fn burst_of_queries_goes_straight_to_the_largest_size() {
         (&first_handoff["size"], &first_handoff["reason"]),
         (&json!("large"), &json!("burst"))
     );
+}
+
+#[tokio::test]
+async fn pinned_writer_borrows_memory_until_autoscaling_is_turned_off() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let client = cluster
+        .connect(&cluster.create_database("shop", json!({})).await)
+        .await;
+    let script = "CREATE TABLE files (id INTEGER PRIMARY KEY, body BLOB); \
+        INSERT INTO files SELECT n, zeroblob(3500) FROM generate_series(1, 12000) n";
+    client.batch_execute(script).await.unwrap();
+    let _statement = client.prepare("SELECT 1").await.unwrap();
+    let count_fetches = || {
+        fetch_counter(
+            &cluster,
+            "compute-small-1",
+            "tenure_compute_page_fetch_seconds_count",
+        )
+    };
+    let scan_misses_cache = async || {
+        let initial_count = count_fetches().await;
+        let sum = query_integer(&client, "SELECT sum(length(body)) FROM files").await;
+        assert_eq!(sum.unwrap(), 12_000 * 3500);
+        count_fetches().await > initial_count
+    };
+    wait_until("a scan fits the cache", async || !scan_misses_cache().await).await;
+    let response = cluster.patch("/v1/databases/shop", json!({"autoscale": false}));
+    response.await.expect_status(200);
+    wait_until("the cache has shrunk", scan_misses_cache).await;
 }

@@ -6,7 +6,11 @@ use crate::support::{TestCluster, query_integer};
 
 #[tokio::test]
 async fn temp_table_larger_than_a_message_moves_beside_other_handoffs() {
-    let cluster = TestCluster::start(&["--controllers", "1", "--compute", "small=2"]).await;
+    let cluster = TestCluster::start_with_environment(
+        &["--controllers", "1", "--compute", "small=2"],
+        &[("TENURE_COMPUTE_THREADS", "1")],
+    )
+    .await;
     let options = json!({ "session_state": "migrate", "autoscale": false });
     let shop = cluster.create_database("shop", options.clone()).await;
     let neighbour = cluster.create_database("neighbour", options).await;

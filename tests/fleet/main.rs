@@ -32,6 +32,16 @@ async fn get_node_status(cluster: &TestCluster, id: &str) -> Value {
     nodes.find(|node| node["id"] == id).unwrap().clone()
 }
 
+/// Returns 0 for a counter that `node` has not used yet.
+async fn fetch_counter(cluster: &TestCluster, node: &str, name: &str) -> i64 {
+    let url = format!("{}/metrics", cluster.get_node(node).monitoring_url.unwrap());
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+    let response = client.build().unwrap().get(url).send().await.unwrap();
+    let text = response.text().await.unwrap();
+    let value = (text.lines()).find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.map_or(0, |value| value.parse().unwrap())
+}
+
 async fn wait_for_node_count(cluster: &TestCluster, id: &str, field: &str, expected: u32) {
     let has_count = async || get_node_status(cluster, id).await[field] == expected;
     wait_until(&format!("{id} has a {field} of {expected}"), has_count).await;

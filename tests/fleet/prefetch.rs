@@ -3,19 +3,11 @@ use std::cell::Cell;
 use futures::future::join_all;
 use serde_json::json;
 
+use crate::fetch_counter;
 use crate::support::{TestCluster, query_integer, wait_until};
 
 const ROW_COUNT: i64 = 1000;
-
-async fn fetch_prefetched_count(cluster: &TestCluster, node: &str) -> i64 {
-    let url = format!("{}/metrics", cluster.get_node(node).monitoring_url.unwrap());
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
-    let response = client.build().unwrap().get(url).send().await.unwrap();
-    let text = response.text().await.unwrap();
-    let prefix = "tenure_compute_prefetched_pages_total ";
-    let value = text.lines().find_map(|line| line.strip_prefix(prefix));
-    value.map_or(0, |value| value.parse().unwrap())
-}
+const PREFETCHED_PAGES: &str = "tenure_compute_prefetched_pages_total";
 
 #[tokio::test]
 async fn only_misses_among_concurrent_requests_make_a_new_writer_prefetch() {
@@ -36,7 +28,7 @@ async fn only_misses_among_concurrent_requests_make_a_new_writer_prefetch() {
     };
     wait_until("the writer is replaced", is_replaced).await;
     let node = cluster.get_writer_node("shop").await;
-    let get_prefetched_count = async || fetch_prefetched_count(&cluster, &node).await;
+    let get_prefetched_count = async || fetch_counter(&cluster, &node, PREFETCHED_PAGES).await;
     let check_row = async |id| {
         let sql = format!("SELECT length(body) FROM files WHERE id = {id}");
         assert_eq!(query_integer(&client, &sql).await.unwrap(), 2500 + id);

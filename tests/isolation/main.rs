@@ -26,9 +26,11 @@ const CLUSTER_ARGUMENTS: &[&str] = &[
     "--compute=small=1",
     "--no-restart",
 ];
+/// They share its thread too.
+const SINGLE_THREAD: &[(&str, &str)] = &[("TENURE_COMPUTE_THREADS", "1")];
 
 async fn start_cluster() -> TestCluster {
-    TestCluster::start(CLUSTER_ARGUMENTS).await
+    TestCluster::start_with_environment(CLUSTER_ARGUMENTS, SINGLE_THREAD).await
 }
 
 async fn start_capped_cluster(limit_mib: usize, flags: &[(&str, &str)]) -> TestCluster {

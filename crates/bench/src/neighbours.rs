@@ -1,15 +1,19 @@
 //! Lightly loaded databases that share their compute threads with a measured one.
 
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
+use serde_json::json;
 use tenure_protocol::Size;
 
+use crate::handoff::run_handoff;
 use crate::{Error, Load, LoadOptions, Rate, Statements, Target, Wait, Waits, Workload};
 
 /// The mean time between two arrivals is 2 ms, so a longer stall of a thread is seldom missed.
 const WRITES_PER_SECOND: u32 = 500;
 const SESSION_COUNT: usize = 16;
 const KEY_COUNT: u32 = 1000;
+const HANDOFF_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Neighbours {
     /// Each with the time of its start on the measured load's clock.
@@ -17,8 +21,7 @@ pub struct Neighbours {
 }
 
 impl Neighbours {
-    /// Starts `count_per_node` databases for each compute node that has one of `sizes`. The
-    /// controller spreads them evenly over those nodes and their threads.
+    /// Starts `count_per_node` databases for each compute node that has one of `sizes`.
     pub async fn start(
         target: &Target,
         measured_load: &Load,
@@ -32,10 +35,9 @@ impl Neighbours {
         let (mut sizes, mut loads) = (sizes.to_vec(), Vec::new());
         sizes.dedup();
         for size in sizes {
-            let node_count = (nodes.iter())
-                .filter(|node| node["size"] == size.to_string() && node["state"] == "up")
-                .count();
-            let database_count = node_count * count_per_node;
+            let nodes = (nodes.iter())
+                .filter(|node| node["size"] == size.to_string() && node["state"] == "up");
+            let database_count = nodes.clone().count() * count_per_node;
             if database_count == 0 {
                 continue;
             }
@@ -52,6 +54,12 @@ impl Neighbours {
                 ..LoadOptions::default()
             };
             let load = Load::start(target, options).await?;
+            // Their wakes have avoided the measured database's thread.
+            for (database, node) in load.get_databases().iter().zip(nodes.cycle()) {
+                let path = format!("/v1/databases/{}/handoffs", database.name);
+                let body = json!({ "node": node["id"] });
+                run_handoff(target.get_admin()?, &path, &body, HANDOFF_TIMEOUT).await?;
+            }
             let start_ns = measured_load.get_time_ns() - load.get_time_ns();
             loads.push((load, start_ns));
         }

@@ -134,11 +134,17 @@ fn prepare_stop(shard: &Shard, request: &ComputeRequest) -> Option<impl Future +
 /// Returns the load since the previous call.
 fn take_shard_load(shard: &Shard) -> ShardLoad {
     let now = shard.context.scheduler.get_time();
-    let writers = shard.list_active_writers().into_iter();
+    let interval = now - shard.load_reported_at.replace(now);
+    let loads = shard
+        .list_active_writers()
+        .into_iter()
+        .filter_map(|writer| {
+            let load = writer.storage.load_meter.take_load(&writer.handle)?;
+            (shard.lender).record_load(&shard.context, &writer.handle, &load, interval);
+            Some(load)
+        });
     ShardLoad {
-        interval: now - shard.load_reported_at.replace(now),
-        writers: writers
-            .filter_map(|writer| writer.storage.load_meter.take_load(&writer.handle))
-            .collect(),
+        interval,
+        writers: loads.collect(),
     }
 }

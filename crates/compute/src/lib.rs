@@ -13,7 +13,7 @@
 //! | `server`, `control`, `activity` | The shard's tasks and incoming connections |
 //! | `shard`, `hosted_writer` | Give each writer its turns, and perform its actions |
 //! | `execution`, `handoff` | Run a request; move an engine's state to a candidate |
-//! | `storage`, `prefetch`, `pacer`, `load`, `thread_meter` | What the engine reads and writes through, and what it uses |
+//! | `storage`, `prefetch`, `pacer`, `lending`, `load`, `thread_meter` | What the engine reads and writes through, and what it uses |
 //! | `context`, the links, `page_client`, `controller_calls`, `usage` | The connections and the usage buffer that a shard's writers share |
 //! | `writer_handle`, `scheduler`, `coalescing` | Report an event to a writer, and queue its turn |
 
@@ -30,6 +30,7 @@ mod execution;
 mod gateway_links;
 mod handoff;
 mod hosted_writer;
+mod lending;
 mod load;
 mod pacer;
 mod page_client;
@@ -82,7 +83,7 @@ pub struct Options {
     /// The class of this node: small, medium or large
     #[arg(long)]
     pub size: Size,
-    /// The number of threads that host writers [default: 1, 2 or 4, by size]
+    /// The number of threads that host writers [default: one for each core, at most 4, and at least 1, 2 or 4 by size]
     #[arg(long, env = "TENURE_COMPUTE_THREADS", value_name = "N")]
     pub threads: Option<NonZeroU16>,
     /// The number of threads that run long queries. With 0, those run on the writers' threads [default: 2, 4 or 8, by size, and at least twice --threads]

@@ -40,6 +40,7 @@ pub async fn run_shard(
     spawn_local(run_timers(Rc::clone(&shard)));
     spawn_local(poll_page_servers(Rc::clone(&shard)));
     spawn_local(sweep_idle_writers(Rc::clone(&shard)));
+    spawn_local(reclaim_memory(Rc::clone(&shard)));
     spawn_local(probe_delay(Rc::clone(&shard)));
     while let Some(incoming) = connections.recv().await {
         spawn_local(serve_connection(Rc::clone(&shard), incoming));
@@ -61,6 +62,10 @@ async fn run_turns(shard: Rc<Shard>, wakeup_interval: Duration) {
 async fn run_timers(shard: Rc<Shard>) {
     let scheduler = &shard.context.scheduler;
     scheduler.run_timers(|id| shard.handle_timer(id)).await
+}
+
+async fn reclaim_memory(shard: Rc<Shard>) {
+    shard.lender.reclaim_memory(&shard.context).await
 }
 
 async fn probe_delay(shard: Rc<Shard>) {

@@ -11,6 +11,7 @@ use tenure_protocol::messages::thread_load::ThreadLoad;
 
 use crate::context::ShardContext;
 use crate::hosted_writer::HostedWriter;
+use crate::lending::Lender;
 use crate::thread_meter::ThreadMeter;
 
 const WRITER_GAUGE: &str = "tenure_compute_writers";
@@ -18,6 +19,7 @@ const WRITER_GAUGE: &str = "tenure_compute_writers";
 pub struct Shard {
     pub context: Rc<ShardContext>,
     pub load_reported_at: Cell<Timestamp>,
+    pub lender: Lender,
     pub thread_meter: ThreadMeter,
     pub tombstones: RefCell<Tombstones>,
     writers: RefCell<FxHashMap<WriterId, Rc<HostedWriter>>>,
@@ -35,6 +37,7 @@ impl Shard {
         Self {
             context: Rc::new(context),
             load_reported_at: Cell::default(),
+            lender: Lender::default(),
             thread_meter: ThreadMeter::new(),
             tombstones: RefCell::default(),
             writers: RefCell::default(),

@@ -2,11 +2,15 @@
 //!
 //! A writer runs on one thread, and uses whatever time that thread's other writers leave. So a size
 //! sets the CPU share by limiting how many writers a thread hosts, and no CPU idles behind a quota.
-//! Its long queries run on the node's worker threads, of which it may use only a part.
+//! Its long queries run on the node's worker threads, of which it may use only a part. A pinned writer
+//! cannot change threads, so even a `small` node has several, and [lends](crate::lending) what is spare.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use tenure_protocol::Size;
+
+const MAX_DEFAULT_SHARD_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
@@ -22,16 +26,17 @@ pub struct Resources {
 
 impl Resources {
     pub fn for_size(size: Size) -> Self {
-        let (time_slice_us, default_shard_count, default_max_writers_per_shard) = match size {
+        let (time_slice_us, min_shard_count, default_max_writers_per_shard) = match size {
             Size::Small => (250, 1, 8192),
             Size::Medium => (500, 2, 2048),
             Size::Large => (1000, 4, 512),
         };
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         Self {
             cache_size_bytes: size.get_cache_size_bytes() as usize,
             time_slice: Duration::from_micros(time_slice_us),
             max_workers_per_database: size.get_core_count(),
-            default_shard_count,
+            default_shard_count: core_count.clamp(min_shard_count, MAX_DEFAULT_SHARD_COUNT) as u16,
             default_max_writers_per_shard,
         }
     }

@@ -121,6 +121,11 @@ impl PageCache {
         self.capacity
     }
 
+    pub fn set_size_bytes(&mut self, size_bytes: usize) {
+        self.capacity = (size_bytes / PAGE_SIZE).max(MIN_CAPACITY);
+        self.evict_excess_pages();
+    }
+
     pub fn get_cached_page_count(&self) -> usize {
         self.pages.len() + self.history.get_version_count()
     }

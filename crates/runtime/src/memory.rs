@@ -79,6 +79,12 @@ impl NodeMemory {
         self.cached_page_count.load(Relaxed)
     }
 
+    /// Returns how far the caches are below `fraction` of their budget.
+    pub fn get_spare_cache_bytes(&self, fraction: f64) -> usize {
+        let max_count = (self.max_cached_page_count as f64 * fraction) as usize;
+        max_count.saturating_sub(self.get_cached_page_count()) * PAGE_SIZE
+    }
+
     /// Returns whether some cache holds more than its share.
     pub fn is_cache_budget_exceeded(&self) -> bool {
         self.get_cached_page_count() > self.max_cached_page_count

@@ -30,6 +30,7 @@ fn create_writer(id: u64, acceptor: &Peer) -> Rc<WriterHandle> {
         },
         node_incarnation: Revision::ZERO,
         config: WriterConfig {
+            is_autoscaled: false,
             revision: Revision::ZERO,
             settings,
             page_servers: Vec::new(),

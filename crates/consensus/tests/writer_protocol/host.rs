@@ -337,6 +337,7 @@ impl Cluster {
             location: build_location(self.hosts.len()),
             node_incarnation: Revision::ZERO,
             config: WriterConfig {
+                is_autoscaled: false,
                 revision: Revision::ZERO,
                 settings,
                 page_servers: Vec::new(),

@@ -163,6 +163,7 @@ impl Nodes {
             revision: incarnations.fold(database.config_revision, Ord::max),
             settings: database.settings,
             page_servers,
+            is_autoscaled: database.is_autoscaled,
         }
     }
 

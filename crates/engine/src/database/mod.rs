@@ -336,6 +336,24 @@ impl Database {
         }
     }
 
+    pub fn get_cache_size_bytes(&self) -> usize {
+        self.shared.store.cache.borrow().get_capacity() * tenure_protocol::page::PAGE_SIZE
+    }
+
+    /// Evicts the excess without yielding, so shrink a large cache in steps.
+    pub fn set_cache_size_bytes(&self, size_bytes: usize) {
+        self.shared
+            .store
+            .cache
+            .borrow_mut()
+            .set_size_bytes(size_bytes);
+    }
+
+    /// Lets queries use up to `worker_count` workers, as far as no other database needs those beyond the configured number.
+    pub fn set_borrowing_limit(&self, worker_count: usize) {
+        self.shared.workers.borrowing_limit.set(worker_count);
+    }
+
     /// Shrinks the page cache if it holds more than its share of the node's budget. A cache that
     /// neither misses nor commits does not notice by itself that its share has become smaller.
     pub fn trim_cache(&self) {

@@ -42,6 +42,8 @@ pub struct Dispatcher {
     interrupt_logs: RefCell<Vec<Weak<InterruptLog>>>,
     next_batch_at: Cell<Option<Instant>>,
     pub job_count: Cell<u64>,
+    /// See [`Database::set_borrowing_limit`](crate::Database::set_borrowing_limit).
+    pub borrowing_limit: Cell<usize>,
 }
 
 impl Dispatcher {
@@ -54,6 +56,7 @@ impl Dispatcher {
             interrupt_logs: RefCell::default(),
             next_batch_at: Cell::new(None),
             job_count: Cell::new(0),
+            borrowing_limit: Cell::new(0),
         }
     }
 
@@ -77,15 +80,34 @@ impl Dispatcher {
         worker_databases.resize_with(self.workers.len(), WorkerDatabaseHandle::default);
         let is_used = |index: &usize| worker_databases[*index].load.count_parts() > 0;
         let indexes = 0..self.workers.len();
-        let can_use_further_worker =
-            indexes.clone().filter(is_used).count() < self.max_worker_count;
         let get_cost = |&index: &usize| {
             (
                 self.workers[index].load.count_parts(),
                 worker_databases[index].jobs.is_none(),
             )
         };
-        (indexes.filter(|index| can_use_further_worker || is_used(index))).min_by_key(get_cost)
+        let mut used_indexes = Vec::from_iter(indexes.clone().filter(is_used));
+        if used_indexes.len() < self.max_worker_count {
+            return indexes.min_by_key(get_cost);
+        }
+        let count_foreign_parts = |index: &usize| {
+            (self.workers[*index].load.count_parts())
+                .saturating_sub(worker_databases[*index].load.count_parts())
+        };
+        used_indexes.sort_by_cached_key(count_foreign_parts);
+        let (own_indexes, borrowed_indexes) = used_indexes.split_at(self.max_worker_count);
+        // The last idle worker stays free for the other databases.
+        let idle_indexes = indexes
+            .filter(|it| self.workers[*it].load.count_parts() == 0)
+            .skip(1);
+        let borrowed_indexes = (borrowed_indexes.iter().copied().chain(idle_indexes))
+            .filter(|index| count_foreign_parts(index) == 0)
+            .take(
+                self.borrowing_limit
+                    .get()
+                    .saturating_sub(self.max_worker_count),
+            );
+        (own_indexes.iter().copied().chain(borrowed_indexes)).min_by_key(get_cost)
     }
 
     /// Returns the index of an idle worker, if the database may start a batch.

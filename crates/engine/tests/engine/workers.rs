@@ -266,6 +266,28 @@ async fn database_uses_at_most_its_number_of_workers() {
 }
 
 #[tokio::test]
+async fn database_borrows_idle_workers_except_the_last() {
+    // Only the first worker has a thread, so a query on another never ends.
+    for (worker_count, expected_error) in [(2, None), (3, Some(SqlState::QUERY_CANCELED))] {
+        let (workers, mut threads) = create_workers(worker_count);
+        spawn_worker(threads.remove(0));
+        let fixture = create_fixture(create_config(WorkerConfig {
+            max_worker_count: 1,
+            ..workers
+        }))
+        .await;
+        fixture.database.set_borrowing_limit(4);
+        let ([mut client, mut other], sql) = (fixture.connect(), format_endless_query());
+        let mut query = pin!(client.query(&sql));
+        let has_started = || count_worker_queries(&fixture.database) == 1;
+        poll_until(query.as_mut(), has_started).await;
+        other.timeouts.statement_ms = expected_error.map_or(0, |_| 200);
+        let error = other.try_query(SUM).await.err();
+        assert_eq!(error.map(|it| it.state), expected_error);
+    }
+}
+
+#[tokio::test]
 async fn worker_counts_against_the_limits_of_its_database() {
     let fixture = create_fixture(DatabaseConfig {
         limits: Limits {

@@ -60,6 +60,9 @@ pub struct WriterConfig {
     pub settings: DatabaseSettings,
     /// In order of preference for reads.
     pub page_servers: Vec<Peer>,
+    /// Whether a pinned writer may use more than its size.
+    #[serde(with = "FieldSince::<7>")]
+    pub is_autoscaled: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -216,6 +219,28 @@ pub struct WriterLoad {
     /// The started requests of each gateway incarnation.
     #[serde(with = "FieldSince::<5>")]
     pub gateway_request_counts: Vec<(Revision, u64)>,
+}
+
+impl WriterLoad {
+    /// Pages per second. A writer that reads fewer in all cannot come under cache pressure.
+    pub const HIGH_FETCH_RATE: f64 = 100.0;
+    const HIGH_MISS_RATIO: f64 = 0.05;
+    const FULL_CACHE_FRACTION: f64 = 0.9;
+
+    pub fn fills_cache(&self, cache_size_bytes: u64) -> bool {
+        self.cached_size_bytes as f64 >= Self::FULL_CACHE_FRACTION * cache_size_bytes as f64
+    }
+
+    pub fn get_miss_ratio(&self) -> f64 {
+        self.fetched_page_count as f64 / (self.fetched_page_count + self.hit_count).max(1) as f64
+    }
+
+    /// A cache with room is only warming up, and a larger one would not be faster.
+    pub fn is_thrashing(&self, interval: Duration, cache_size_bytes: u64) -> bool {
+        self.fills_cache(cache_size_bytes)
+            && self.fetched_page_count as f64 >= Self::HIGH_FETCH_RATE * interval.as_secs_f64()
+            && self.get_miss_ratio() >= Self::HIGH_MISS_RATIO
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

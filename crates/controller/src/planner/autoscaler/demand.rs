@@ -13,10 +13,6 @@ const CPU_HEADROOM: f64 = 0.5;
 const LOW_CPU: f64 = 0.02;
 /// A size that the autoscaler chose is too large below this fraction of the next smaller one's limit.
 const LOW_CPU_FRACTION: f64 = 0.2;
-/// Pages per second. A writer that reads fewer in all cannot come under cache pressure.
-const HIGH_FETCH_RATE: f64 = 100.0;
-const HIGH_FETCH_RATIO: f64 = 0.05;
-const FULL_CACHE: f64 = 0.9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Demand {
@@ -55,21 +51,14 @@ impl Sample<'_> {
     pub fn classify_demand(&self) -> Demand {
         let (load, interval) = (self.load, self.interval.max(Duration::from_millis(1)));
         let cpu = load.cpu_time.div_duration_f64(interval);
-        let fetch_rate = load.fetched_page_count as f64 / interval.as_secs_f64();
-        let read_rate = fetch_rate + load.hit_count as f64 / interval.as_secs_f64();
-        let fills_cache = |size: Size| {
-            load.cached_size_bytes as f64 >= FULL_CACHE * size.get_cache_size_bytes() as f64
-        };
-        // A cache with room is only warming up, and a larger one would not be faster.
-        let is_thrashing = fills_cache(self.size)
-            && fetch_rate >= HIGH_FETCH_RATE.max(HIGH_FETCH_RATIO * read_rate);
+        let read_rate = (load.fetched_page_count + load.hit_count) as f64 / interval.as_secs_f64();
         // An absence of misses says nothing about a smaller cache.
-        let fits_smaller_cache =
-            read_rate < HIGH_FETCH_RATE || !self.smaller_size.is_some_and(fills_cache);
+        let fits_smaller_cache = read_rate < WriterLoad::HIGH_FETCH_RATE
+            || !(self.smaller_size).is_some_and(|it| load.fills_cache(it.get_cache_size_bytes()));
         let low_cpu = (self.smaller_size.filter(|_| self.is_raised))
             .map_or(LOW_CPU, |size| LOW_CPU_FRACTION * get_cpu_limit(size));
-        if is_thrashing {
-            let size = self.find_cache_size(fetch_rate / read_rate);
+        if load.is_thrashing(interval, self.size.get_cache_size_bytes()) {
+            let size = self.find_cache_size(load.get_miss_ratio());
             Demand::High(size.max(find_size_for(cpu)), HandoffReason::CacheMisses)
         } else if cpu >= get_cpu_limit(self.size) {
             Demand::High(find_size_for(cpu), HandoffReason::HighCpu)
