@@ -35,9 +35,13 @@ pub fn schedule_arrivals(shared: &Shared, rate: u32) -> Recording {
             std::thread::sleep(Duration::from_nanos(arrival_ns - now_ns).min(MAX_SLEEP));
             continue;
         }
-        let database = &shared.databases[random.sample(databases) as usize - 1];
-        if database.arrival_sender.try_send(arrival_ns).is_err() {
-            recording.record_unsent_arrival(arrival_ns, now_ns);
+        let index = random.sample(databases) as usize - 1;
+        if shared.databases[index]
+            .arrival_sender
+            .try_send(arrival_ns)
+            .is_err()
+        {
+            recording.record_unsent_arrival(index, arrival_ns, now_ns);
         }
         arrival_ns += (random.sample::<f64, _>(Exp1) * 1e9 / rate).round() as u64;
     }

@@ -20,7 +20,7 @@ use crate::{
     AdminClient, Database, Error, Load, LoadResult, Percentiles, Statements, Target, Waits,
 };
 
-const PERIOD_AFTER_SWITCH: Duration = Duration::from_secs(1);
+pub const PERIOD_AFTER_SWITCH: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub struct HandoffOptions {

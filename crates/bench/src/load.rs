@@ -238,9 +238,9 @@ impl Load {
         for thread in self.session_threads.drain(..) {
             recording.merge_recording(join(thread));
         }
-        for database in &self.shared.databases {
+        for (index, database) in self.shared.databases.iter().enumerate() {
             while let Ok(scheduled_ns) = database.arrival_receiver.try_recv() {
-                recording.record_unsent_arrival(scheduled_ns, self.shared.get_time_ns());
+                recording.record_unsent_arrival(index, scheduled_ns, self.shared.get_time_ns());
             }
         }
         recording

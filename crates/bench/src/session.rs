@@ -55,11 +55,17 @@ impl Recording {
     }
 
     /// Records an arrival that no session took in time.
-    pub fn record_unsent_arrival(&mut self, scheduled_ns: u64, complete_ns: u64) {
+    pub fn record_unsent_arrival(
+        &mut self,
+        database_index: usize,
+        scheduled_ns: u64,
+        complete_ns: u64,
+    ) {
         self.waits.push(Wait {
             scheduled_ns,
             complete_ns,
             is_committed: false,
+            database_index: database_index as u32,
         });
         *self.error_counts.entry("not_sent".into()).or_default() += 1;
     }
@@ -196,6 +202,7 @@ impl<'a> Session<'a> {
             scheduled_ns,
             complete_ns,
             is_committed,
+            database_index: self.database_index as u32,
         });
         self.recording.waits.extend(wait);
         (self.recording.probe_waits).extend(wait.filter(|_| script.is_probe));
@@ -221,7 +228,7 @@ impl<'a> Session<'a> {
         let invoke_ns = self.shared.get_time_ns();
         if u128::from(invoke_ns - scheduled_ns) > REQUEST_TIMEOUT.as_nanos() {
             self.recording
-                .record_unsent_arrival(scheduled_ns, invoke_ns);
+                .record_unsent_arrival(self.database_index, scheduled_ns, invoke_ns);
             return true;
         }
         let mut operations = Vec::with_capacity(script.steps.len());

@@ -11,6 +11,8 @@ pub struct Wait {
     pub scheduled_ns: u64,
     pub complete_ns: u64,
     pub is_committed: bool,
+    /// Among the databases of its load.
+    pub database_index: u32,
 }
 
 impl Wait {
@@ -35,6 +37,14 @@ impl Waits {
             .max()
             .unwrap_or_default();
         Self { waits, longest }
+    }
+
+    pub fn filter_database(&self, index: usize) -> Self {
+        let waits = self
+            .waits
+            .iter()
+            .filter(|it| it.database_index as usize == index);
+        Self::new(waits.copied().collect())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,7 +1,8 @@
 //! One connection to each shard that hosts a candidate, shared by all handoffs to it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_engine::TransferFormat;
@@ -12,11 +13,14 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 
 /// A candidate sends one message for each acknowledgement request, and one at its end.
-const MAX_QUEUED_MESSAGES: usize = 8;
-/// The unacknowledged parts on a link: one for each of the four threads that a part passes. All
-/// handoffs share them, or many at once would keep both shards from their requests, and each final
-/// state would queue behind the others' parts.
-const WINDOW_SIZE: usize = 4;
+const MAX_QUEUED_MESSAGES: usize = MAX_WINDOW_SIZE + 4;
+/// The unacknowledged parts on a link without delay: one for each of the four threads that a part
+/// passes. All handoffs share them, or many at once would keep both shards from their requests, and
+/// each final state would queue behind the others' parts.
+pub const MIN_WINDOW_SIZE: usize = 4;
+/// The window has a further part for each such time in a round trip, which is about what copying one takes.
+const PART_TIME: Duration = Duration::from_micros(350);
+const MAX_WINDOW_SIZE: usize = 16;
 
 pub struct CandidateLinks {
     runtime: Handle,
@@ -33,7 +37,37 @@ struct Link {
     /// Another thread encodes these for `sender`. Each feed bounds what it has sent without an acknowledgement.
     outbox: mpsc::UnboundedSender<(WriterId, PredecessorMessage)>,
     inboxes: Inboxes,
-    window: Rc<Semaphore>,
+    window: Rc<Window>,
+}
+
+struct Window {
+    slots: Semaphore,
+    size: Cell<usize>,
+    /// A longer one includes the time for which a busy candidate made the message wait.
+    min_round_trip: Cell<Duration>,
+}
+
+impl Window {
+    fn new() -> Self {
+        Self {
+            slots: Semaphore::new(MIN_WINDOW_SIZE),
+            size: Cell::new(MIN_WINDOW_SIZE),
+            min_round_trip: Cell::new(Duration::MAX),
+        }
+    }
+
+    /// Slots that are in use are removed by a later call.
+    fn record_round_trip(&self, round_trip: Duration) {
+        self.min_round_trip.update(|it| it.min(round_trip));
+        let part_count = self.min_round_trip.get().div_duration_f64(PART_TIME) as usize;
+        let (size, new_size) = (
+            self.size.get(),
+            (MIN_WINDOW_SIZE + part_count).min(MAX_WINDOW_SIZE),
+        );
+        self.slots.add_permits(new_size.saturating_sub(size));
+        let removed_count = self.slots.forget_permits(size.saturating_sub(new_size));
+        self.size.set(size.max(new_size) - removed_count);
+    }
 }
 
 /// One handoff's share of a link.
@@ -74,7 +108,7 @@ impl CandidateLinks {
                     sender,
                     outbox,
                     inboxes,
-                    window: Rc::new(Semaphore::new(WINDOW_SIZE)),
+                    window: Rc::new(Window::new()),
                 }
             }
         };
@@ -117,12 +151,36 @@ impl CandidateChannel {
 
     /// A part needs one of its permits until it is acknowledged.
     pub fn get_window(&self) -> &Semaphore {
-        &self.link.window
+        &self.link.window.slots
+    }
+
+    /// Adapts the window to an answer that the candidate had to do next to nothing for.
+    pub fn record_round_trip(&self, round_trip: Duration) {
+        self.link.window.record_round_trip(round_trip);
     }
 }
 
 impl Drop for CandidateChannel {
     fn drop(&mut self) {
         self.link.inboxes.borrow_mut().remove(&self.candidate);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_follows_the_shortest_round_trip() {
+        let window = Window::new();
+        let measure_size = |round_trip_us| {
+            window.record_round_trip(Duration::from_micros(round_trip_us));
+            window.slots.available_permits()
+        };
+        assert_eq!([50_000, 2000, 9000].map(measure_size), [16, 9, 9]);
+        let slots = window.slots.try_acquire_many(7).unwrap();
+        assert_eq!(measure_size(100), 0);
+        drop(slots);
+        assert_eq!(measure_size(100), MIN_WINDOW_SIZE);
     }
 }

@@ -10,6 +10,7 @@ mod evacuation;
 mod idle;
 mod nodes;
 mod peak;
+mod peak_handoffs;
 mod periodic_writes;
 mod population;
 mod report;

@@ -7,21 +7,21 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use reqwest::Method;
 use serde_json::json;
 use tenure_protocol::Size;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::FleetReport;
 use super::nodes::LocalCluster;
+use super::peak_handoffs::{count_automatic_moves, report_handoffs, run_handoffs};
 use super::periodic_writes::{Commit, WriteSchedule, start_writes};
 use super::population::Population;
 use super::wake_burst::{StormOptions, run_storm};
-use crate::handoff::run_handoff;
-use crate::{Database, Error, Load, LoadOptions, Rate, Statements, Wait, Workload};
+use crate::{Error, Load, LoadOptions, Rate, Statements, Wait, Workload};
 
 const SESSIONS_PER_DATABASE: usize = 300;
-const HANDOFF_TIMEOUT: Duration = Duration::from_secs(30);
 const DELETION_CONCURRENCY: usize = 8;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -49,6 +49,9 @@ pub struct Options {
     /// The seconds between the starts of two handoffs during the storm
     #[arg(long = "handoff-interval", value_name = "SECONDS", default_value_t = 3)]
     handoff_interval_s: u16,
+    /// Whether the balancer may move the hot databases within their sizes
+    #[arg(long, value_name = "BOOLEAN", default_value_t = true, action = clap::ArgAction::Set)]
+    rebalance: bool,
     /// The seconds that are measured before the storm
     #[arg(long = "baseline", value_name = "SECONDS", default_value_t = 15)]
     baseline_s: u16,
@@ -113,6 +116,14 @@ pub async fn run_peak(
     )
     .await?;
 
+    let admin = cluster.target.get_admin()?;
+    let databases = Vec::from_iter(loads.iter().flat_map(Load::get_databases));
+    for database in &databases {
+        let path = format!("/v1/databases/{}", database.name);
+        let body = json!({ "rebalance": options.rebalance });
+        admin.call_api(Method::PATCH, &path, Some(&body)).await?;
+    }
+
     let mut report = FleetReport::default();
     if let Some(start_time_s) = options.start_time_s {
         let start_time = SystemTime::UNIX_EPOCH + Duration::from_secs(start_time_s.into());
@@ -131,15 +142,13 @@ pub async fn run_peak(
     let (origin, baseline_start) = (Instant::now(), read_clocks());
     sleep(Duration::from_secs(options.baseline_s.into())).await;
     let storm_start = read_clocks();
-    let databases = Vec::from_iter(loads.iter().flat_map(Load::get_databases));
-    let mut handoff_report = FleetReport::default();
-    let (_visits, handoff_result) = tokio::join!(
+    let interval = Duration::from_secs(options.handoff_interval_s.into());
+    let (_visits, handoffs) = tokio::join!(
         run_storm(population, &options.storm, &mut report),
-        run_handoffs(cluster, &databases, options, &mut handoff_report),
+        run_handoffs(admin, &loads, interval, options.storm.get_window()),
     );
     let storm_end = read_clocks();
-    handoff_result?;
-    report.append_figures(handoff_report);
+    let handoffs = handoffs?;
 
     end_sender.send_replace(Some(Instant::now()));
     let (results, quiet_results) = tokio::join!(
@@ -158,7 +167,10 @@ pub async fn run_peak(
         "quiet_writes",
         quiet_commits.map(|commit| commit.completed_at - commit.scheduled_at),
     );
-    for (index, result) in results?.iter().enumerate() {
+    let results = results?;
+    report_handoffs(&handoffs, &results, &mut report);
+    count_automatic_moves(admin, &databases, &mut report).await;
+    for (index, result) in results.iter().enumerate() {
         let name = format!("{}_{index}", names[index]);
         for (phase, start, end) in [
             ("before", &baseline_start, &storm_start),
@@ -199,50 +211,4 @@ pub async fn run_peak(
         report.add_errors("deletion_failed", 1, &error.to_string());
     }
     Ok(report)
-}
-
-/// Moves `databases` in turns, for the length of the storm.
-async fn run_handoffs(
-    cluster: &LocalCluster,
-    databases: &[Database],
-    options: &Options,
-    report: &mut FleetReport,
-) -> Result<(), Error> {
-    let interval = Duration::from_secs(options.handoff_interval_s.into());
-    let end_time = Instant::now() + options.storm.get_window();
-    // Random offsets keep the machines from moving the same kind of database at the same time.
-    let mut next_time = Instant::now() + interval.mul_f64(rand::random());
-    let mut databases = databases
-        .iter()
-        .cycle()
-        .skip(rand::random_range(0..=databases.len()));
-    let (mut completion_times, mut freeze_times, mut incomplete_count) =
-        (Vec::new(), Vec::new(), 0.0);
-    while next_time < end_time
-        && let Some(database) = databases.next()
-    {
-        sleep_until(next_time).await;
-        let (admin, path) = (
-            cluster.target.get_admin()?,
-            format!("/v1/databases/{}/handoffs", database.name),
-        );
-        let status = run_handoff(admin, &path, &json!({}), HANDOFF_TIMEOUT).await?;
-        if status["state"] == "completed" {
-            completion_times.push(next_time.elapsed());
-            freeze_times.extend(
-                status["freeze_ms"]
-                    .as_f64()
-                    .map(|ms| Duration::from_secs_f64(ms / 1e3)),
-            );
-        } else {
-            eprintln!("a handoff of {} did not complete: {status}", database.name);
-            incomplete_count += 1.0;
-        }
-        next_time = Instant::now().max(next_time + interval);
-    }
-    sleep_until(end_time).await;
-    report.add_number("incomplete_handoffs", incomplete_count);
-    report.add_samples("handoff_completion", completion_times);
-    report.add_samples("handoff_freeze", freeze_times);
-    Ok(())
 }

@@ -78,10 +78,6 @@ impl FleetReport {
             .push((name, Figure::Samples(values_ms.collect())));
     }
 
-    pub(super) fn append_figures(&mut self, other: Self) {
-        self.figures.extend(other.figures);
-    }
-
     pub(super) fn add_errors(&mut self, label: &str, count: u64, example: &str) {
         *self.error_counts.entry(label.to_owned()).or_default() += count;
         let examples = self.error_examples.entry(label.to_owned());

@@ -157,6 +157,7 @@ fn window_counts_the_whole_wait_of_every_overlapping_request() {
         scheduled_ns,
         complete_ns,
         is_committed: true,
+        database_index: 0,
     };
     let waits = Waits::new(
         [(200, 290), (0, 100), (110, 115), (140, 170)]

@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
 
 use super::source::EngineSource;
-use crate::candidate_links::{CandidateChannel, Inbox};
+use crate::candidate_links::{CandidateChannel, Inbox, MIN_WINDOW_SIZE};
 use crate::storage::{RecordSubscriber, WriterStorage};
 
 pub struct HostedFeed {
@@ -138,6 +138,7 @@ impl HostedFeed {
         // It outlives one iteration, to keep its position in the window's queue.
         let mut next_slot = pin!(Fuse::terminated());
         self.update_feed(|_, _| {});
+        let mut started_at = Some(scheduler.get_time());
         while !feed.borrow().has_ended() {
             if !feed.borrow().needs_window_slot() {
                 next_slot.set(Fuse::terminated());
@@ -148,13 +149,18 @@ impl HostedFeed {
             let deadline = feed.borrow().get_deadline();
             tokio::select! {
                 biased;
-                message = inbox.recv() => self.deliver_message(message).await,
+                message = inbox.recv() => {
+                    if let Some(started_at) = started_at.take() {
+                        channel.record_round_trip(scheduler.get_time() - started_at);
+                    }
+                    self.deliver_message(message).await
+                }
                 slot = &mut next_slot => {
                     self.update_feed(Feed::send_part);
                     if slots.len() < feed.borrow().count_window_slots() {
                         slots.push(slot);
                         // An acknowledgement that has already arrived would let no request run.
-                        if channel.get_window().available_permits() == 0 {
+                        if channel.get_window().available_permits().is_multiple_of(MIN_WINDOW_SIZE) {
                             yield_now().await;
                         }
                     }

@@ -1,13 +1,13 @@
 //! Chooses which cached pages move before the switch, and which may follow it.
 //!
 //! Until a page has arrived, the new writer has to fetch it from a page server. So the colder pages
-//! are deferred only if the load is not using them, which the old writer observes while the hottest
-//! are copied. See `journal/decisions/handoff/handoff-cache-copy.md`.
+//! are deferred only from twice the depth that the load reaches in their order of use, which the old
+//! writer observes while the hotter ones are copied. See `journal/decisions/handoff/handoff-cache-copy.md`.
 
-use std::ops::RangeInclusive;
+use std::ops::{RangeInclusive, RangeToInclusive};
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use tenure_consensus::writer::Timestamp;
 use tenure_engine::Database;
 use tenure_protocol::messages::handoff::StatePart;
@@ -19,6 +19,8 @@ const PAGES_PER_MESSAGE: usize = 64;
 const MIN_EARLY_PAGE_COUNT: usize = 1024;
 /// Listing pages in their order of use cannot yield, so any further ones go in order of number.
 const MAX_HOT_PAGE_COUNT: usize = 8192;
+/// The number of recently used pages that show the load's depth.
+const OBSERVED_PAGE_COUNT: usize = 512;
 const MAX_LOOKUPS_PER_MESSAGE: usize = 4096;
 /// After this long, and this much more for each page, a slow candidate goes without the remaining ones.
 const MIN_EARLY_COPY_TIME: Duration = Duration::from_secs(3);
@@ -29,6 +31,10 @@ pub struct PageCopy {
     unsent_schema_pages: Vec<PageNumber>,
     /// The cache at the start of the copy, from the most recently used page on.
     hot_pages: Vec<PageNumber>,
+    /// The index of each of `hot_pages`.
+    depths: FxHashMap<PageNumber, usize>,
+    /// The depth of the load is observed again once this many pages have been sent.
+    early_count: usize,
     /// Of `hot_pages`.
     pub sent_count: usize,
     /// Present if the cache has more pages than those.
@@ -41,17 +47,20 @@ pub struct PageCopy {
 /// A pass over all page numbers, for the cached pages that are not among the hottest.
 struct CacheScan {
     page_numbers: RangeInclusive<PageNumber>,
-    hot_pages: FxHashSet<PageNumber>,
     /// What is left of the candidate's cache.
     free_page_count: usize,
 }
 
 impl CacheScan {
-    fn copy_next_pages(&mut self, engine: &Database) -> Option<Vec<PageImage>> {
+    fn copy_next_pages(
+        &mut self,
+        engine: &Database,
+        hot_pages: &FxHashMap<PageNumber, usize>,
+    ) -> Option<Vec<PageImage>> {
         let max_count = PAGES_PER_MESSAGE.min(self.free_page_count);
         (max_count > 0 && !self.page_numbers.is_empty()).then(|| {
             let numbers = self.page_numbers.by_ref().take(MAX_LOOKUPS_PER_MESSAGE);
-            let pages: Vec<_> = (numbers.filter(|number| !self.hot_pages.contains(number)))
+            let pages: Vec<_> = (numbers.filter(|number| !hot_pages.contains_key(number)))
                 .flat_map(|number| engine.copy_cached_pages(&[number]))
                 .take(max_count)
                 .collect();
@@ -70,11 +79,12 @@ impl PageCopy {
             scan: (hot_pages.len() == MAX_HOT_PAGE_COUNT && page_count > MAX_HOT_PAGE_COUNT).then(
                 || CacheScan {
                     page_numbers: 1..=engine.get_page_count(),
-                    hot_pages: hot_pages.iter().copied().collect(),
                     free_page_count: cache_page_capacity - hot_pages.len(),
                 },
             ),
             unsent_schema_pages: engine.list_schema_pages(),
+            depths: hot_pages.iter().copied().zip(0..).collect(),
+            early_count: MIN_EARLY_PAGE_COUNT,
             hot_pages,
             sent_count: 0,
             initial_miss_count: statistics.miss_count,
@@ -96,10 +106,20 @@ impl PageCopy {
     }
 
     pub fn take_early_part(&mut self, engine: &Database, now: Timestamp) -> Option<StatePart> {
-        if now < self.early_deadline && self.sent_count == MIN_EARLY_PAGE_COUNT {
-            let recent_pages = engine.list_hot_pages(PAGES_PER_MESSAGE);
+        if now < self.early_deadline && self.sent_count >= self.early_count {
+            let recent_pages = engine.list_hot_pages(OBSERVED_PAGE_COUNT);
             let miss_count = engine.get_statistics().miss_count - self.initial_miss_count;
-            if can_defer_cold_pages(&self.hot_pages, &recent_pages, miss_count) {
+            let unlisted_pages = self.scan.as_ref().map(|scan| ..=*scan.page_numbers.end());
+            let depth = measure_depth(
+                &self.depths,
+                unlisted_pages,
+                &recent_pages,
+                miss_count as usize,
+            );
+            self.early_count = Some(depth.saturating_mul(2))
+                .filter(|count| *count < self.hot_pages.len())
+                .unwrap_or(usize::MAX);
+            if self.sent_count >= self.early_count {
                 self.early_deadline = now;
             }
         }
@@ -119,27 +139,42 @@ impl PageCopy {
     fn copy_next_pages(&mut self, engine: &Database) -> Option<Vec<PageImage>> {
         let mut chunks = self.hot_pages[self.sent_count..].chunks(PAGES_PER_MESSAGE);
         let Some(page_numbers) = chunks.next() else {
-            return self.scan.as_mut()?.copy_next_pages(engine);
+            return self.scan.as_mut()?.copy_next_pages(engine, &self.depths);
         };
         self.sent_count += page_numbers.len();
         Some(engine.copy_cached_pages(page_numbers))
     }
 }
 
-/// `hot_pages` is the cache from the most recently used page on, as of the start of the copy.
-/// `recent_pages` are now the most recently used, and `miss_count` misses have occurred since.
+/// Returns the greatest of `depths`, the order of use at the start of the copy, that the load has used since.
+/// `recent_pages` are now the most recently used. `unlisted_pages` may have been cached below all of `depths`.
 ///
-/// Any use of a page beyond the first message shows a wide working set, even if that page has been
-/// copied. Such a load may still defer if it misses as often anyway.
-fn can_defer_cold_pages(
-    hot_pages: &[PageNumber],
+/// Unused pages keep their order, so a page has been used if it now precedes one that was hotter. A load that has had
+/// `miss_count` misses anyway may have as many again.
+fn measure_depth(
+    depths: &FxHashMap<PageNumber, usize>,
+    unlisted_pages: Option<RangeToInclusive<PageNumber>>,
     recent_pages: &[PageNumber],
-    miss_count: u64,
-) -> bool {
-    let recent_pages: FxHashSet<_> = recent_pages.iter().collect();
-    let colder_pages = hot_pages.iter().skip(PAGES_PER_MESSAGE);
-    let reuse_count = colder_pages.filter(|number| recent_pages.contains(number));
-    reuse_count.count() as u64 <= miss_count
+    miss_count: usize,
+) -> usize {
+    let (mut used_depths, mut min_later_depth) = (Vec::new(), usize::MAX);
+    let mut unlisted_count = 0_usize;
+    for number in recent_pages.iter().rev() {
+        match depths.get(number) {
+            Some(depth) if *depth > min_later_depth => used_depths.push(*depth),
+            Some(depth) => min_later_depth = *depth,
+            None => {
+                unlisted_count += usize::from(unlisted_pages.is_some_and(|it| it.contains(number)))
+            }
+        }
+    }
+    // The fetched pages are unlisted too.
+    used_depths.extend(std::iter::repeat_n(
+        usize::MAX,
+        unlisted_count.saturating_sub(miss_count),
+    ));
+    used_depths.sort_unstable();
+    used_depths.into_iter().nth_back(miss_count).unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -147,16 +182,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn cold_pages_are_deferred_unless_they_save_most_fetches() {
-        let hot_pages = Vec::from_iter(1..=5000);
-        for (recent_pages, miss_count, expected) in [
-            (&[1, 2, 64][..], 0, true),
-            (&[1, 5001], 0, true),
-            (&[1, 65], 0, false),
-            (&[1, 4000, 9000, 9001], 2, true),
-            (&[1, 4000, 300, 9000], 1, false),
+    fn depth_is_that_of_the_coldest_page_that_was_used() {
+        let depths = FxHashMap::from_iter((1..=5000).zip(1..));
+        for (recent_pages, has_unlisted_pages, miss_count, expected) in [
+            (&[1, 2, 3, 4][..], false, 0, 0),
+            (&[1, 700, 65, 2, 3], false, 0, 700),
+            // New pages, and fetched ones.
+            (&[1, 9001, 9002, 2], true, 0, 0),
+            (&[1, 6000, 2], false, 1, 0),
+            (&[1, 6000, 2], true, 1, 0),
+            (&[1, 6000, 2], true, 0, usize::MAX),
+            (&[1, 4000, 6000, 6001, 2], true, 2, 0),
+            (&[1, 4000, 300, 6000, 2], false, 1, 300),
         ] {
-            let actual = can_defer_cold_pages(&hot_pages, recent_pages, miss_count);
+            let unlisted_pages = has_unlisted_pages.then_some(..=9000);
+            let actual = measure_depth(&depths, unlisted_pages, recent_pages, miss_count);
             assert_eq!(actual, expected, "{recent_pages:?}");
         }
     }

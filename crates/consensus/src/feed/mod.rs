@@ -85,7 +85,11 @@ pub enum FeedAction {
 /// What a feed tells its writer about the candidate.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FeedReport {
-    Progress { is_ready: bool },
+    /// The first copy has been sent, so the candidate may be ready in two round trips.
+    Copied,
+    Progress {
+        is_ready: bool,
+    },
     Serving(Route),
     Failed(FeedError),
 }
@@ -93,6 +97,7 @@ pub enum FeedReport {
 impl FeedReport {
     pub fn deliver_to(self, writer: &mut Writer, candidate: WriterId, now: Timestamp) {
         match self {
+            Self::Copied => writer.handle_copy_sent(candidate),
             Self::Progress { is_ready } => writer.handle_candidate_progress(candidate, is_ready),
             Self::Serving(route) => writer.handle_candidate_serving(route),
             Self::Failed(error) => {
@@ -149,6 +154,7 @@ pub struct Feed<S> {
     readiness: Readiness,
     /// The parts since the source last had none, or `None` if it need not be asked yet.
     consecutive_part_count: Option<u32>,
+    is_first_copy_sent: bool,
     unacknowledged: VecDeque<Unacknowledged>,
     unacknowledged_batch_count: u32,
     actions: VecDeque<FeedAction>,
@@ -164,6 +170,7 @@ impl<S: FeedSource> Feed<S> {
             backlog: Backlog::default(),
             readiness: Readiness::default(),
             consecutive_part_count: None,
+            is_first_copy_sent: false,
             unacknowledged: VecDeque::new(),
             unacknowledged_batch_count: 0,
             actions: VecDeque::new(),
@@ -236,7 +243,12 @@ impl<S: FeedSource> Feed<S> {
             }
             _ => None,
         };
-        let Some(part) = part else { return };
+        let Some(part) = part else {
+            if !std::mem::replace(&mut self.is_first_copy_sent, true) {
+                self.push_report(FeedReport::Copied);
+            }
+            return;
+        };
         self.consecutive_part_count = Some(part_count.saturating_add(1));
         self.send_backlog();
         self.send_message(PredecessorMessage::Part(part));

@@ -6,8 +6,8 @@
 //! ```
 //!
 //! Waiting costs sessions nothing, and lasts until the candidate is near the tail, no session
-//! blocks, and the controller has issued the candidate's term. The controller takes no part after
-//! that. The other stages are the [freeze](super::freeze).
+//! blocks, and the controller has issued the candidate's term. That term is requested while the
+//! last pages are in transit, and the controller takes no part after it. The other stages are the [freeze](super::freeze).
 
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub(super) struct Handoff {
     pub candidate: WriterLocation,
     policy: Option<SessionStatePolicy>,
     is_candidate_ready: bool,
+    /// From the end of the first copy until the candidate's first answer about its lag.
+    is_readiness_expected: bool,
     pub term: CandidateTerm,
     /// How long a freeze waits for the log to commit.
     pub drain_timeout: Duration,
@@ -108,7 +110,14 @@ impl Writer {
     /// The host's feed reports whether `candidate` is warm and near the tail.
     pub fn handle_candidate_progress(&mut self, candidate: WriterId, is_ready: bool) {
         if let Some(handoff) = self.get_handoff_to(candidate) {
-            handoff.is_candidate_ready = is_ready;
+            (handoff.is_candidate_ready, handoff.is_readiness_expected) = (is_ready, false);
+        }
+    }
+
+    /// The host's feed has sent all that `candidate` needs to become ready.
+    pub fn handle_copy_sent(&mut self, candidate: WriterId) {
+        if let Some(handoff) = self.get_handoff_to(candidate) {
+            handoff.is_readiness_expected = true;
         }
     }
 
@@ -248,6 +257,7 @@ impl Writer {
             candidate,
             policy,
             is_candidate_ready: false,
+            is_readiness_expected: false,
             term: CandidateTerm::None,
             drain_timeout: INITIAL_DRAIN_TIMEOUT,
             last_pinned_session: None,
@@ -331,19 +341,18 @@ impl Writer {
         if self.needs_census() {
             self.confirm_sessions(now);
         }
-        let is_ready = self
-            .handoff
-            .as_ref()
-            .is_some_and(|it| it.is_candidate_ready)
+        let needs_term = (self.handoff.as_ref())
+            .is_some_and(|it| it.is_candidate_ready || it.is_readiness_expected)
             && !self.is_pinned();
         let handoff = self.handoff.as_mut().expect("a handoff is waiting");
+        let is_ready = needs_term && handoff.is_candidate_ready;
         if handoff.blockers.poll_check(now) {
             self.actions.push_back(Action::ListBlockers);
         }
         if !is_ready || handoff.blockers.has_hold_expired(now) {
             self.actions.extend(handoff.blockers.end_hold());
         }
-        let Some(held_term) = stable_term.filter(|_| is_ready && handoff.blockers.is_clear())
+        let Some(held_term) = stable_term.filter(|_| needs_term && handoff.blockers.is_clear())
         else {
             return;
         };
@@ -360,8 +369,8 @@ impl Writer {
                 };
                 self.actions.push_back(Action::CallController(request));
             }
-            CandidateTerm::Requested => {}
-            CandidateTerm::Issued(_) => self.actions.push_back(Action::FreezeEngine),
+            CandidateTerm::Issued(_) if is_ready => self.actions.push_back(Action::FreezeEngine),
+            CandidateTerm::Requested | CandidateTerm::Issued(_) => {}
         }
     }
 

@@ -66,7 +66,7 @@ fn start_ready_feed(part_count: &Cell<u32>) -> Feed<Source<'_>> {
         acknowledge_message(&mut feed, 0),
         "Records Part Acknowledge"
     );
-    assert_eq!(acknowledge_message(&mut feed, 0), "Acknowledge");
+    assert_eq!(acknowledge_message(&mut feed, 0), "Copied Acknowledge");
     assert_eq!(acknowledge_message(&mut feed, 0), "is_ready=true");
     feed
 }

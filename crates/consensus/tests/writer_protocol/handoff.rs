@@ -56,6 +56,21 @@ fn freeze_behind_write(cluster: &mut Cluster) {
 }
 
 #[test]
+fn term_is_requested_during_the_copy_and_the_freeze_waits_for_readiness() {
+    let mut cluster = Cluster::start();
+    assert!(cluster.is_served(OLD, 1, Work::Write));
+    cluster.start_candidate(None);
+    (cluster.hosts[OLD].writer).handle_copy_sent(build_location(NEW).id);
+    cluster.run_until_idle();
+    cluster.grant_term(OLD);
+    assert_eq!(get_progress(&mut cluster), Some(HandoffProgress::Preparing));
+    assert!(cluster.is_served(OLD, 1, Work::Write));
+    cluster.report_candidate_ready();
+    let final_state = cluster.hosts[OLD].final_state.as_ref();
+    assert_eq!(final_state.map(|state| state.lsn), Some(Lsn(2)));
+}
+
+#[test]
 fn handoff_passes_the_log_and_redirects_late_requests() {
     let mut cluster = start_drained_cluster();
     assert_eq!(

@@ -48,7 +48,7 @@ use crate::catalog::{
 use crate::operator_key::OperatorKey;
 use crate::planner::{FailureDetector, Obstacles, Placer, ZoneReport};
 use crate::raft::{Replica, ReplicaError};
-use crate::requests::{ProvenLinks, RequestError, Watchers};
+use crate::requests::{ProvenLinks, RequestError, Watchers, check_new_candidate};
 pub(crate) use acceptor_identity::DuplicateAcceptor;
 use clients::NodeClients;
 pub(crate) use clients::STORAGE_CALL_TIMEOUT;
@@ -288,6 +288,9 @@ impl Controller {
                 Ok((revision, outcome)) => {
                     tracing::debug!(%revision, ?command, ?outcome, "applied");
                     controller.schedule_consequences(*revision, &command);
+                    if outcome.is_ok() {
+                        controller.start_candidate_check(&command);
+                    }
                     match outcome {
                         Ok(Effect::PinsReleased(owners)) => {
                             (owners.iter()).for_each(|id| controller.schedule_database(*id))
@@ -341,6 +344,14 @@ impl Controller {
         command: DatabaseCommand,
     ) -> Result<(Revision, Effect), RequestError> {
         self.propose_command(Command::Database(id, command)).await
+    }
+
+    fn start_candidate_check(self: &Arc<Self>, command: &Command) {
+        use DatabaseCommand::{AdvanceHandoff, RequestHandoff};
+        if let Command::Database(id, RequestHandoff(_) | AdvanceHandoff) = *command {
+            let controller = Arc::clone(self);
+            tokio::spawn(async move { check_new_candidate(&controller, id).await });
+        }
     }
 
     fn schedule_database(&self, id: DatabaseId) {

@@ -23,7 +23,7 @@ use tenure_protocol::messages::controller::{
 };
 use tenure_protocol::{DatabaseId, NodeId, Peer, Revision};
 
-pub use candidate_check::ProvenLinks;
+pub use candidate_check::{ProvenLinks, check_new_candidate};
 pub use error::RequestError;
 pub(crate) use object_store::fetch_released_lsn;
 pub use snapshots::{fetch_head_lsn, fetch_oldest_snapshot};

@@ -6,7 +6,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use tenure_controller::catalog::{Catalog, Command, Effect, Health};
 use tenure_controller::planner::{Call, Reply};
-use tenure_controller::requests::{Leader, ProvenLinks, RequestError, Watchers, answer_request};
+use tenure_controller::requests::{
+    Leader, ProvenLinks, RequestError, Watchers, answer_request, check_new_candidate,
+};
 use tenure_protocol::messages::acceptor_control::{AcceptorResponse, LogStatus};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, WriterRequest,
@@ -97,8 +99,8 @@ impl MockLeader {
     }
 }
 
-/// Requests a handoff's term once with each of `slow_gateways`, and returns whether it was granted.
-fn request_terms<const N: usize>(slow_gateways: [&'static str; N]) -> [bool; N] {
+/// Returns a leader whose database has a new candidate, and the writer's request for its term.
+fn start_handoff() -> (MockLeader, ControllerRequest) {
     let mut script = Script::create_running();
     script.register_node("gateway-8");
     script.register_node("gateway-9");
@@ -112,7 +114,12 @@ fn request_terms<const N: usize>(slow_gateways: [&'static str; N]) -> [bool; N] 
             candidate: script.get_candidate().unwrap(),
         },
     };
-    let mut leader = MockLeader::new(script);
+    (MockLeader::new(script), request)
+}
+
+/// Requests a handoff's term once with each of `slow_gateways`, and returns whether it was granted.
+fn request_terms<const N: usize>(slow_gateways: [&'static str; N]) -> [bool; N] {
+    let (mut leader, request) = start_handoff();
     slow_gateways.map(|gateway| {
         leader.slow_gateway = gateway;
         let response = leader.send_request(request.clone());
@@ -123,6 +130,18 @@ fn request_terms<const N: usize>(slow_gateways: [&'static str; N]) -> [bool; N] 
 #[test]
 fn candidate_gets_its_term_although_another_link_is_slow_in_each_check() {
     assert_eq!(request_terms(["gateway-8", "gateway-9"]), [false, true]);
+}
+
+#[test]
+fn request_for_the_term_pings_only_what_the_first_check_has_not_proven() {
+    for (slow_gateway, is_granted) in [("gateway-9", true), ("gateway-8", false)] {
+        let (mut leader, request) = start_handoff();
+        leader.slow_gateway = "gateway-8";
+        let id = leader.script.borrow().id;
+        assert_eq!(check_new_candidate(&leader, id).now_or_never(), None);
+        leader.slow_gateway = slow_gateway;
+        assert_eq!(leader.send_request(request).is_some(), is_granted);
+    }
 }
 
 #[test]
