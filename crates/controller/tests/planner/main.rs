@@ -22,6 +22,7 @@ mod requests;
 mod restoration;
 mod restore_in_place;
 mod script;
+mod simulated_day;
 mod storage;
 mod suspension;
 mod usage;
