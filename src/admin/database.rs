@@ -83,8 +83,16 @@ const DATABASE_FIELDS: &[Column] = &[
 const STATEMENT_COLUMNS: &[Column] = &[
     ("TOTAL MS", "/total_time_ms"),
     ("CALLS", "/call_count"),
+    ("RUNNING", "/running_count"),
     ("ROWS", "/row_count"),
     ("QUERY", "/query"),
+];
+const EVENT_COLUMNS: &[Column] = &[
+    ("TIME", "/time"),
+    ("KIND", "/kind"),
+    ("MS", "/duration_ms"),
+    ("BLOCKERS", "/blockers"),
+    ("REASON", "/reason"),
 ];
 const SESSION_COLUMNS: &[Column] = &[
     ("ID", "/id"),
@@ -218,6 +226,7 @@ pub async fn run_database_command(invocation: Invocation<DatabaseCommand>) -> an
         DatabaseCommand::Sessions { name } => {
             print_gateway_list(cluster, &name, "sessions", SESSION_COLUMNS).await
         }
+        DatabaseCommand::Events { name } => list_events(cluster, &name).await,
         DatabaseCommand::Statements { name } => {
             print_gateway_list(cluster, &name, "statements", STATEMENT_COLUMNS).await
         }
@@ -312,6 +321,16 @@ async fn print_gateway_list(
         &response,
         &format_table(get_list(&response, resource), columns),
     )
+}
+
+async fn list_events(cluster: &Cluster, name: &str) -> anyhow::Result<()> {
+    let response = cluster.client.get(&["databases", name, "events"]).await?;
+    let mut rows = get_list(&response, "events").to_vec();
+    for row in &mut rows {
+        let time = jiff::Timestamp::from_microsecond(row["time_us"].as_i64().unwrap_or(0))?;
+        row["time"] = format!("{time:.0}").into();
+    }
+    (cluster.output).print_result(&response, &format_table(&rows, EVENT_COLUMNS))
 }
 
 async fn list_databases(cluster: &Cluster, options: ListOptions) -> anyhow::Result<()> {

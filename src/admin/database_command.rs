@@ -175,6 +175,8 @@ Examples:
     },
     /// List a database's sessions, and what makes each postpone a handoff
     Sessions { name: String },
+    /// List a database's recent wakes, stops, handoffs, failovers, stalls and restores, with their reasons
+    Events { name: String },
     /// List the statements on which a database has spent the most time
     Statements { name: String },
     /// Apply a SQL file once to every database, or to those with a prefix

@@ -191,6 +191,36 @@ async fn statement_totals_show_no_text_that_may_have_misplaced_quotes() {
 }
 
 #[tokio::test]
+async fn statement_totals_name_a_refused_write_and_have_one_row_for_long_inserts() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    for first in 0..20_u32 {
+        let rows = Vec::from_iter((0..200).map(|index| format!("('{}')", (first + index).pow(3))));
+        let sql = format!("INSERT INTO items (tag) VALUES {}", rows.join(", "));
+        client.batch_execute(&sql).await.unwrap();
+    }
+    let patch = cluster.patch("/v1/databases/shop", json!({"max_size_bytes": 1}));
+    patch.await.expect_status(200);
+    let sql = "INSERT INTO items (tag) SELECT repeat('a', 100000)";
+    assert_eq!(
+        get_sqlstate(&client.batch_execute(sql).await),
+        Some("53100")
+    );
+    let response = cluster.get("/v1/databases/shop/statements").await;
+    let response = response.expect_status(200);
+    let statements = response["statements"].as_array().unwrap().iter();
+    let mut inserts = Vec::from_iter(statements.filter_map(|it| {
+        let query = it["query"].as_str()?.strip_prefix("INSERT INTO items ")?;
+        Some((query, it["call_count"].as_u64()?))
+    }));
+    inserts.sort_unstable();
+    assert_eq!(
+        inserts,
+        [("(?) SELECT repeat(?)", 1), ("(tag) VALUES (?)", 20)]
+    );
+}
+
+#[tokio::test]
 async fn a_copy_is_active_before_its_first_row() {
     let (cluster, database) = start_default_shop().await;
     let (observer, loader) = tokio::join!(cluster.connect(&database), cluster.connect(&database));

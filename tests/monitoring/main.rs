@@ -1,5 +1,6 @@
 //! What an operator watches: metrics, readiness, usage, the status page, the API's description and `tenure demo`.
 
+mod history;
 mod idle_cost;
 mod usage;
 

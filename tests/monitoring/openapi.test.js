@@ -109,6 +109,8 @@ test("every operation's reply matches its schema", async () => {
   await callOperation("updateDatabase", { body: { max_sessions: 5 } });
   await callOperation("updateCluster", { body: { default_session_state: "pin" } });
   await callOperation("listStatements");
+  await pollOperation("getLoad", {}, ({ samples }) => samples.length > 0);
+  await callOperation("listEvents");
   await callOperation("createOperatorLogin");
   const { sessions } = await callOperation("listSessions");
   await callOperation("terminateSession", sessions[0]);

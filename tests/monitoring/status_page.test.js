@@ -290,6 +290,49 @@ function pauseNodes(context, nodes) {
   context.after(() => nodes.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
 }
 
+test("the charts show a wait's cause, and mark the events", async (context) => {
+  const database = await Database.create();
+  const client = new Client({ connectionString: database.uri }).on("error", () => {});
+  await client.connect();
+  context.after(() => client.end());
+  await client.query("CREATE TABLE t (x int)");
+  await database.runCommand("resize", "large");
+  client.query("SELECT pg_sleep(600)").catch(() => {});
+  const page = await openPage(context, `#${database.name}`);
+  await logIn(page);
+  const chart = page.getByRole("img", { name: "Latency by cause" });
+  await chart.locator("rect.queue").first().waitFor();
+  await chart.locator(".marker.wake").waitFor({ state: "attached" });
+  assert.match(await chart.locator(".marker.handoff").textContent(), /an operator requested it/);
+  await page.getByRole("img", { name: "Size" }).locator("title", { hasText: "large" }).first().waitFor({ state: "attached" });
+  await page.locator("#events tr", { hasText: "handoff" }).getByText("to compute-large").waitFor();
+  await page.locator("#statements tr", { hasText: "SELECT pg_sleep(?)" }).getByText("1 running").waitFor();
+});
+
+test("a reload keeps the search and the order, and a node that is down has a warning", async (context) => {
+  const page = await openPage(context);
+  await logIn(page);
+  await page.getByLabel("Search by name").fill("dem");
+  await page.getByRole("button", { name: "Data" }).click();
+  const node = manifest.nodes.find(({ role }) => role === "page-server");
+  pauseNodes(context, [node]);
+  await page.reload();
+  await waitForTexts(page, "#databases a, [aria-sort=descending] button", ["Data", "demo"]);
+  await page.getByRole("status").getByText(`1 node down: ${node.id}`).waitFor();
+});
+
+test("a token that no controller has checked shows no earlier row", async (context) => {
+  const page = await openPage(context);
+  await logIn(page);
+  await page.getByRole("link", { name: "demo" }).or(page.locator("#nodes td")).first().waitFor();
+  await page.route("**/*", (route) => route.abort("timedout"));
+  await page.getByRole("button", { name: "Forget the token" }).click();
+  await logIn(page, "wrong");
+  await page.getByRole("alert").getByText("This controller does not answer").waitFor();
+  assert.ok(await page.getByLabel("Admin token").isVisible());
+  assert.equal(await page.locator("td:visible").count(), 0);
+});
+
 test("a database without a majority of acceptors is not shown as running", async (context) => {
   const page = await showRunningDatabase(context);
   await context.test("while they are paused", async (context) => {

@@ -160,7 +160,7 @@ fn start_batch(
     };
     let (writer, credits, engine) = (Rc::clone(writer), Rc::clone(credits), engine.clone());
     // The executor has usually finished by now, so the commits still leave with this turn's append.
-    run_or_spawn(async move {
+    run_or_spawn(&Rc::clone(&writer), async move {
         let outcome = queued_batch.await;
         report_batched_completions(&writer, outcome.completions);
         start_local_batch(&writer, &credits, &engine, outcome.other_requests);
@@ -208,7 +208,7 @@ fn start_execution(
         session,
         credit: None,
     };
-    run_or_spawn(async move {
+    run_or_spawn(writer, async move {
         let completion = if request.timeouts.statement_ms > 0 && request.state.transaction.is_some()
         {
             Box::pin(sink.execute_with_reopen_reports(request)).await
@@ -234,13 +234,17 @@ fn start_execution(
 
 /// Runs `future` until it first waits, and only then gives it a task.
 #[inline]
-fn run_or_spawn(future: impl Future<Output = ()> + 'static) {
+fn run_or_spawn(writer: &Rc<WriterHandle>, future: impl Future<Output = ()> + 'static) {
     let mut running = Box::pin(future);
     if running
         .as_mut()
         .poll(&mut Context::from_waker(Waker::noop()))
         .is_pending()
     {
-        tokio::task::spawn_local(running);
+        let writer = Rc::clone(writer);
+        tokio::task::spawn_local(async move {
+            let _waiter = writer.waits.requests.start_wait();
+            running.await
+        });
     }
 }

@@ -15,7 +15,7 @@
 //! | `execution`, `handoff` | Run a request; move an engine's state to a candidate |
 //! | `storage`, `prefetch`, `pacer`, `lending`, `load`, `thread_meter` | What the engine reads and writes through, and what it uses |
 //! | `context`, the links, `page_client`, `controller_calls`, `usage` | The connections and the usage buffer that a shard's writers share |
-//! | `writer_handle`, `scheduler`, `coalescing` | Report an event to a writer, and queue its turn |
+//! | `writer_handle`, `wait_meter`, `scheduler`, `coalescing` | Report an event to a writer, and queue its turn |
 
 mod acceptor_connection;
 mod acceptor_links;
@@ -45,6 +45,7 @@ mod storage;
 mod thread_meter;
 mod uploader_progress;
 mod usage;
+mod wait_meter;
 mod watchdog;
 mod writer_handle;
 

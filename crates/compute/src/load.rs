@@ -1,9 +1,9 @@
 //! Measures what a writer uses: its current load, and its database's cumulative usage.
 
 use std::cell::{Cell, RefCell};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tenure_protocol::messages::compute_control::WriterLoad;
+use tenure_protocol::messages::compute_control::{WaitTimes, WriterLoad};
 use tenure_protocol::messages::thread_load::WriterDemand;
 use tenure_protocol::messages::usage::{DataSize, UsageChange};
 use tenure_protocol::page::PAGE_SIZE;
@@ -28,6 +28,9 @@ pub struct LoadMeter {
     /// Since that report.
     request_count: Cell<u32>,
     batch_count: Cell<u32>,
+    /// Estimates from each such report, since the last load.
+    lock_wait: Cell<Duration>,
+    thread_wait: Cell<Duration>,
 }
 
 impl LoadMeter {
@@ -58,7 +61,9 @@ impl LoadMeter {
         let started_request_count: u64 =
             gateway_request_counts.iter().map(|(_, count)| count).sum();
         let running_request_count = engine.count_running_requests() as u64;
-        let is_idle = cpu_time.is_zero() && started_request_count + running_request_count == 0;
+        let waits = self.take_waits(writer, cpu_time);
+        let is_idle =
+            (cpu_time + waits.log).is_zero() && started_request_count + running_request_count == 0;
         (!is_idle).then(|| WriterLoad {
             database: writer.database,
             writer: writer.id,
@@ -69,11 +74,31 @@ impl LoadMeter {
             started_request_count,
             running_request_count,
             gateway_request_counts,
+            waits,
         })
     }
 
-    /// Returns what the writer has used since the previous call.
-    pub fn take_use(&self, writer: &WriterHandle) -> Option<WriterUse> {
+    fn take_waits(&self, writer: &WriterHandle, cpu_time: Duration) -> WaitTimes {
+        let (meters, now) = (&writer.waits, Instant::now());
+        let total = meters.requests.take_total(now);
+        // A read-ahead is a fetch that no request waits for.
+        let pages = meters.page_fetches.take_total(now).min(total);
+        let locks = self.lock_wait.take().min(total - pages);
+        WaitTimes {
+            queue: (total - pages - locks).saturating_sub(cpu_time) + self.thread_wait.take(),
+            locks,
+            pages,
+            log: meters.replies.take_total(now),
+        }
+    }
+
+    /// Returns what the writer has used in the `interval` since the previous call, in which its thread had `delay`.
+    pub fn take_use(
+        &self,
+        writer: &WriterHandle,
+        interval: Duration,
+        delay: Duration,
+    ) -> Option<WriterUse> {
         let engine = writer.get_engine()?;
         let totals = engine.get_statistics();
         let times = (
@@ -84,12 +109,18 @@ impl LoadMeter {
         let request_count = self.request_count.take();
         // Short requests end within their turn, so only the length of a batch shows their queue.
         let batch_length = request_count / self.batch_count.take().max(1);
+        let running_count = engine.count_running_requests() as u32;
+        if running_count > 0 {
+            self.lock_wait
+                .update(|it| it + interval * engine.count_lock_waits() as u32);
+        }
+        self.thread_wait.update(|it| it + delay * request_count);
         Some(WriterUse {
             demand: WriterDemand {
                 database: writer.database,
                 writer: writer.id,
                 offloaded_time: times.1 - previous_times.1,
-                concurrency: batch_length.max(engine.count_running_requests() as u32),
+                concurrency: batch_length.max(running_count),
                 ..WriterDemand::default()
             },
             engine_time: times.0 - previous_times.0,

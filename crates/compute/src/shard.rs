@@ -98,10 +98,14 @@ impl Shard {
     /// Returns the load since the previous call.
     pub fn take_thread_load(&self) -> ThreadLoad {
         let ids = self.metered_writers.take().into_iter();
+        let (interval, delay) = self.thread_meter.get_interval_and_delay();
         let uses = ids.filter_map(|id| {
             let writer = self.get_writer(id)?;
             writer.storage.load_meter.is_queued.set(false);
-            let writer_use = writer.storage.load_meter.take_use(&writer.handle)?;
+            let writer_use = writer
+                .storage
+                .load_meter
+                .take_use(&writer.handle, interval, delay)?;
             if writer_use.demand.concurrency > 0 {
                 self.queue_metering(&writer);
             }
@@ -140,6 +144,8 @@ impl Shard {
         self.queue_poll(&writer);
         self.queue_metering(&writer);
         writer.run_turn();
+        let reply_count = writer.handle.get_machine().count_held_replies();
+        (writer.handle.waits.replies).set_waiter_count(reply_count as u32);
         if writer.has_exited() {
             tracing::debug!(database = %writer.handle.database, writer = %id, "dropping a writer");
             metrics::gauge!(WRITER_GAUGE).decrement(1);

@@ -166,6 +166,7 @@ impl Storage for WriterStorage {
         let prefetcher = Rc::clone(&self.prefetcher);
         Box::pin(async move {
             let _fetch = writer.begin_fetch();
+            let _waiter = writer.waits.page_fetches.start_wait();
             prefetcher.record_fetch(page_numbers.len());
             let pages = (context.pages).fetch_pages(&writer, &page_numbers, lsn, last_written_lsn);
             Ok(pages.await?)

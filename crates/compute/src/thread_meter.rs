@@ -116,6 +116,15 @@ impl ThreadMeter {
         }
     }
 
+    /// Returns those that the next report will have.
+    pub fn get_interval_and_delay(&self) -> (Duration, Duration) {
+        let delays = self.delays.borrow();
+        (
+            self.reported_clocks.get().time.elapsed(),
+            delays.get_mean(delays.delay),
+        )
+    }
+
     /// Returns the load since the previous call.
     pub fn take_load(&self, uses: Vec<WriterUse>) -> ThreadLoad {
         let (clocks, delays) = (Clocks::read(), self.delays.take());

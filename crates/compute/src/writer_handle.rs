@@ -15,6 +15,7 @@ use tenure_protocol::{
 use tokio::task::spawn_local;
 
 use crate::scheduler::Scheduler;
+use crate::wait_meter::WaitMeters;
 
 /// The writer of a wake or failover counts as starting until it has run requests in this many turns.
 const STARTING_EXECUTION_COUNT: u8 = 3;
@@ -27,6 +28,7 @@ pub struct WriterHandle {
     pub database: DatabaseId,
     /// The acceptors that the state machine has asked to be connected to.
     pub acceptors: RefCell<Vec<Peer>>,
+    pub waits: WaitMeters,
     database_name: String,
     machine: RefCell<Writer>,
     engine: RefCell<Engine>,
@@ -52,6 +54,7 @@ impl WriterHandle {
             database: spec.database,
             database_name: spec.database_name.clone(),
             acceptors: RefCell::default(),
+            waits: WaitMeters::default(),
             remaining_starting_count: Cell::new(match spec.start {
                 WriterStart::Elect { .. } => STARTING_EXECUTION_COUNT,
                 WriterStart::Follow { .. } => 0,

@@ -173,7 +173,60 @@ paths:
                         call_count: { type: integer }
                         total_time_ms: { type: number }
                         row_count: { type: integer }
+                        running_count: { type: integer }
                   unreachable_gateways: *strings
+        default: *error
+  /v1/databases/{name}/load:
+    parameters: [*name]
+    get:
+      operationId: getLoad
+      summary: List the last hour's samples of the load, oldest first
+      responses:
+        "200":
+          description: The samples, and the leader's time
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  time_us: { type: integer }
+                  samples:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        time_us: { type: integer }
+                        duration_ms: { type: integer }
+                        size: { $ref: "#/components/schemas/Size" }
+                        requests_per_second: &number { type: number }
+                        latency_ms: *number
+                        latency_ms_by_cause:
+                          type: object
+                          properties: { cpu: *number, queue: *number, locks: *number, pages: *number, log: *number }
+        default: *error
+  /v1/databases/{name}/events:
+    parameters: [*name]
+    get:
+      operationId: listEvents
+      summary: List the recent events, newest first
+      responses:
+        "200":
+          description: The events
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  events:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        time_us: { type: integer }
+                        kind: { type: string, enum: [wake, stop, handoff, failover, stall, restore] }
+                        reason: *string
+                        duration_ms: { type: [integer, "null"] }
+                        blockers: { type: array, items: { $ref: "#/components/schemas/PinReason" } }
         default: *error
   /v1/operator-logins:
     post:
@@ -522,7 +575,7 @@ components:
   schemas:
     Size: { type: string, enum: [small, medium, large] }
     DatabaseState: { type: string, enum: [stopped, starting, running, stopping, suspended] }
-    PinReason: { type: string, enum: [temp_object, prepared_statement, pragma, open_transaction] }
+    PinReason: { type: string, enum: [temp_object, prepared_statement, pragma, open_transaction, advisory_lock] }
     Settings:
       type: object
       properties:

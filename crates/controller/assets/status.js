@@ -1,11 +1,15 @@
 // Polls the Admin API and redraws. The server searches, sorts and pages, so the size of a response does not
 // grow with the number of databases. Values reach the page only as text nodes.
 
+import { CAUSES, createChart, createTimeAxis, formatTime, getSizeRank } from "./charts.js";
+
 const PAGE_SIZE = 25;
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MAX_BLOCKER_COUNT = 10;
 const MAX_STATEMENT_COUNT = 5;
+const MAX_EVENT_COUNT = 20;
+const MAX_DOWN_NODE_COUNT = 5;
 
 const getElement = (id) => document.getElementById(id);
 /** The cursors of the pages from the second to the current one. */
@@ -58,7 +62,7 @@ function patchChildren(parent, children) {
 const updateChildren = (id, children) => patchChildren(getElement(id), children);
 
 function rejectToken() {
-  sessionStorage.removeItem("token");
+  forgetToken();
   throw new Error("That is not this cluster's admin token.");
 }
 
@@ -164,6 +168,9 @@ function drawNodes({ nodes }) {
   updateChildren("nodes", rows);
   const upCount = nodes.filter(isUp).length;
   getElement("summary").textContent = `${upCount} of ${formatCount(nodes.length, "node")} up`;
+  const downIds = nodes.filter(({ state }) => state === "down").map(({ id }) => id);
+  const names = downIds.slice(0, MAX_DOWN_NODE_COUNT).join(", ") + (downIds.length > MAX_DOWN_NODE_COUNT ? ", …" : "");
+  updateChildren("warning", downIds.length ? [new Text(`${formatCount(downIds.length, "node")} down: ${names}`)] : []);
 }
 
 /** One row for each phase, with a bar that starts where the previous phase's ends. */
@@ -214,7 +221,7 @@ function createHandoff(handoff, sessions) {
     "article",
     {},
     createElement("div", { className: "toolbar" }, createElement("b", {}, move), createHandoffState(handoff)),
-    createNote(`Handoff ${handoff.id} · ${handoff.requested_by} · ${time}`),
+    createNote(`Handoff ${handoff.id} · ${(handoff.reason ?? handoff.requested_by).replace("_", " ")} · ${time}`),
     handoff.phases.length ? createTimeline(handoff.phases) : null,
     handoff.blocked_by.length ? createBlockerList(handoff.blocked_by, sessions) : null,
     ...[describeOutcome(handoff), handoff.hint, handoff.error].map(createNote),
@@ -225,22 +232,73 @@ async function fetchDetails(name) {
   const path = `databases/${encodeURIComponent(name)}`;
   // This call needs cluster version 5.
   const totals = fetchJson(`${path}/statements`).catch((error) => ({ statements: [], error }));
-  const [database, { handoffs }] = await Promise.all([path, `${path}/handoffs`].map(fetchJson));
+  const paths = [path, ...["handoffs", "load", "events"].map((resource) => `${path}/${resource}`)];
+  const [database, { handoffs }, load, { events }] = await Promise.all(paths.map(fetchJson));
   const { statements, unreachable_gateways = [], error } = await totals;
   const statementWarning = unreachable_gateways.length
     ? `These totals lack the part of each gateway that does not answer: ${unreachable_gateways.join(", ")}.`
     : (error?.message ?? "");
   const isBlocked = handoffs.some((handoff) => handoff.blocked_by.length > 0);
   const { sessions } = isBlocked ? await fetchJson(`${path}/sessions`) : { sessions: [] };
-  return { database, handoffs, sessions, statements, statementWarning };
+  return { database, handoffs, load, events, sessions, statements, statementWarning };
 }
 
-function createStatementRow({ query, total_time_ms, call_count, row_count }) {
+function createStatementRow({ query, total_time_ms, call_count, row_count, running_count }) {
   const numbers = [formatDuration(total_time_ms), call_count, row_count];
-  return createElement("tr", {}, ...numbers.map(createNumberCell), createCell(query));
+  const cell = createCell(query);
+  if (running_count) cell.append(" ", createElement("span", { className: "state" }, `${running_count} running`));
+  return createElement("tr", {}, ...numbers.map(createNumberCell), cell);
 }
 
-function drawDetails({ database, handoffs, sessions, statements, statementWarning }) {
+function createCaption(text, ...others) {
+  return createElement("div", { className: "toolbar muted" }, createElement("span", {}, text), ...others);
+}
+
+function drawCharts({ samples, time_us }, events) {
+  if (!samples.length) return updateChildren("charts", [createNote("No request in the last hour.")]);
+  const axis = createTimeAxis(samples, events, time_us);
+  const plot = (options) => createChart({ axis, samples, events, ...options });
+  const rate = plot({
+    label: "Requests per second",
+    listParts: (sample) => [["rate", sample.requests_per_second]],
+    describe: (sample) => `${sample.requests_per_second.toLocaleString()} requests/s`,
+  });
+  const listTimes = (sample) => CAUSES.map((cause) => [cause, sample.latency_ms_by_cause[cause]]);
+  const latency = plot({
+    label: "Latency by cause",
+    listParts: listTimes,
+    describe: (sample) => listTimes(sample).map(([cause, time]) => `${cause} ${formatDuration(time)}`).join(", "),
+  });
+  const size = plot({
+    label: "Size",
+    listParts: (sample) => [["size", getSizeRank(sample.size)]],
+    describe: (sample) => sample.size,
+    minScale: getSizeRank("large"),
+  });
+  const keys = CAUSES.map((cause) => createElement("span", { className: `key ${cause}` }, cause));
+  updateChildren("charts", [
+    createCaption(`Requests/s, up to ${Math.ceil(rate.scale).toLocaleString()}`),
+    rate.element,
+    createCaption(`Mean time in the writer, up to ${formatDuration(latency.scale)}`, ...keys),
+    latency.element,
+    createCaption("Size"),
+    size.element,
+    createCaption(formatTime(axis.startUs), createElement("span", {}, formatTime(axis.endUs))),
+  ]);
+}
+
+function createEventRow({ time_us, kind, reason, duration_ms, blockers }) {
+  const notes = [
+    reason,
+    duration_ms !== null && `took ${formatDuration(duration_ms)}`,
+    blockers.length && `postponed by: ${blockers.join(", ").replaceAll("_", " ")}`,
+  ];
+  const label = createElement("b", { className: kind }, kind);
+  const title = new Date(time_us / 1000).toLocaleString();
+  return createElement("tr", { title }, ...[formatTime(time_us), label, notes.filter(Boolean).join("; ")].map(createCell));
+}
+
+function drawDetails({ database, handoffs, load, events, sessions, statements, statementWarning }) {
   const articles = handoffs.map((handoff) => createHandoff(handoff, sessions));
   const totals = [
     `${formatDuration(database.awake_time_ms)} awake`,
@@ -250,7 +308,11 @@ function drawDetails({ database, handoffs, sessions, statements, statementWarnin
   updateChildren("details-title", [new Text(database.name)]);
   updateChildren("usage", [new Text(`In total: ${totals.join(" · ")}`)]);
   updateChildren("statements-warning", [new Text(statementWarning)]);
-  updateChildren("statements", statements.slice(0, MAX_STATEMENT_COUNT).map(createStatementRow));
+  updateChildren("notices", [new Text(database.notices.join(". "))]);
+  drawCharts(load, events);
+  updateChildren("events", events.slice(0, MAX_EVENT_COUNT).map(createEventRow));
+  const shownStatements = statements.filter((it, index) => index < MAX_STATEMENT_COUNT || it.running_count);
+  updateChildren("statements", shownStatements.map(createStatementRow));
   updateChildren("handoffs", articles.length ? articles : [createNote("None yet.")]);
 }
 
@@ -265,12 +327,43 @@ function buildListQuery() {
   return new URLSearchParams(Object.entries(values).filter(([, value]) => value));
 }
 
+/** The cluster stays hidden until a controller has accepted the token. */
 function showLoginOrCluster() {
   const hasToken = Boolean(sessionStorage.token);
-  getElement("login").hidden = hasToken;
-  for (const id of ["cluster", "logout"]) getElement(id).hidden = !hasToken;
-  if (!hasToken) getElement("summary").textContent = "";
-  return hasToken;
+  const isAccepted = hasToken && sessionStorage.token === sessionStorage.acceptedToken;
+  getElement("login").hidden = isAccepted;
+  for (const id of ["cluster", "logout"]) getElement(id).hidden = !isAccepted;
+  if (!isAccepted) {
+    for (const id of ["summary", "warning", "databases", "nodes"]) getElement(id).replaceChildren();
+    getElement("details").hidden = true;
+    shownList = {};
+  }
+  return isAccepted;
+}
+
+function forgetToken() {
+  for (const key of ["token", "acceptedToken"]) sessionStorage.removeItem(key);
+}
+
+/** The query string keeps the list's search, filter and order across a reload. */
+function saveListOptions() {
+  const query = buildListQuery();
+  for (const key of ["limit", "cursor"]) query.delete(key);
+  query.delete("sort", "name");
+  history.replaceState(null, "", `${location.pathname}${query.size ? `?${query}` : ""}${location.hash}`);
+}
+
+function setSortButton(button) {
+  [sortField, cursors] = [button.value, []];
+  document.querySelector("[aria-sort]").ariaSort = null;
+  button.parentElement.ariaSort = sortField === "name" ? "ascending" : "descending";
+}
+
+function restoreListOptions() {
+  const query = new URLSearchParams(location.search);
+  for (const id of ["search", "state"]) getElement(id).value = query.get(id) ?? "";
+  const button = [...getElement("columns").querySelectorAll("button")].find((it) => it.value === query.get("sort"));
+  if (button) setSortButton(button);
 }
 
 /** The last of `results` has the selected database's details. Its error ends with the selection. */
@@ -294,6 +387,8 @@ async function refresh() {
   ]);
   if (refreshNumber !== refreshCount) return;
   drawError(results);
+  if (sessionStorage.token && results.some((result) => result.value)) sessionStorage.acceptedToken = sessionStorage.token;
+  if (sessionStorage.token) refreshTimer = setTimeout(refresh, REFRESH_INTERVAL_MS);
   if (!showLoginOrCluster()) return;
   const [databases, nodes, details] = results.map((result) => result.value);
   if (databases) drawDatabases(databases, nodes?.nodes ?? [], name);
@@ -304,13 +399,13 @@ async function refresh() {
   getElement("details").hidden = !details;
   if (details && name !== shownName) getElement("details-title").scrollIntoView({ block: "center" });
   shownName = details && name;
-  refreshTimer = setTimeout(refresh, REFRESH_INTERVAL_MS);
 }
 
 function refreshOn(id, type, handleEvent) {
   getElement(id).addEventListener(type, (event) => {
     event.preventDefault();
     handleEvent(event);
+    saveListOptions();
     refresh();
   });
 }
@@ -319,15 +414,11 @@ refreshOn("login", "submit", () => {
   sessionStorage.token = getElement("token").value.trim();
   getElement("login").reset();
 });
-refreshOn("logout", "click", () => sessionStorage.removeItem("token"));
+refreshOn("logout", "click", forgetToken);
 for (const id of ["search", "state"]) refreshOn(id, "input", () => (cursors = []));
-refreshOn("columns", "click", ({ target }) => {
-  if (!target.value) return;
-  [sortField, cursors] = [target.value, []];
-  document.querySelector("[aria-sort]").ariaSort = null;
-  target.parentElement.ariaSort = sortField === "name" ? "ascending" : "descending";
-});
+refreshOn("columns", "click", ({ target }) => target.value && setSortButton(target));
 refreshOn("previous", "click", () => cursors.pop());
 refreshOn("next", "click", () => cursors.at(-1) === nextCursor || cursors.push(nextCursor));
 addEventListener("hashchange", refresh);
+restoreListOptions();
 refresh();

@@ -12,6 +12,7 @@ mod checksum_writer;
 mod driver;
 #[cfg(test)]
 mod golden;
+pub mod load_history;
 mod operator_key;
 mod options;
 pub mod planner;

@@ -11,9 +11,11 @@ fn may_end_early(literal: &Token, rest: &str) -> bool {
 }
 
 /// Appends `sql` to `output` without comments, and with `?` for each literal or list of literals.
-/// `sql` may be truncated anywhere. The output ends with `...` where its quotes may be misplaced.
+/// Of the rows of `VALUES`, only the first remains. `sql` may be truncated anywhere.
+/// The output ends with `...` where its quotes may be misplaced.
 pub fn redact_statement(sql: &str, output: &mut String) {
     let (mut lexer, mut end_offset) = (Lexer::new(sql), 0);
+    let mut rows = RowSkipper::default();
     while let Some(mut token) = lexer.next() {
         // Only the parser tells SQLite's `[name]` and `:name` from an array, a subscript or an operator.
         if token.kind == Kind::QuotedName && token.text.starts_with('[') {
@@ -24,7 +26,9 @@ pub fn redact_statement(sql: &str, output: &mut String) {
             Kind::NamedParameter => token.text[1..].starts_with(|it: char| it.is_ascii_digit()),
             _ => token.is_string(),
         };
-        if is_value && output.ends_with("?,") {
+        if rows.skips_token(&token, output) {
+            // Only a misplaced quote in it shows.
+        } else if is_value && output.ends_with("?,") {
             output.pop();
         } else {
             if token.start > end_offset && end_offset > 0 {
@@ -36,6 +40,38 @@ pub fn redact_statement(sql: &str, output: &mut String) {
         if may_end_early(&token, &sql[end_offset..]) {
             return output.push_str("...");
         }
+    }
+    // A list that is truncated after an item reads as it does within one.
+    output.truncate(output.trim_end_matches(',').len());
+}
+
+/// Finds the rows of a `VALUES` list after its first, so that neither their number nor a truncation shows.
+#[derive(Default)]
+struct RowSkipper {
+    is_in_list: bool,
+    /// Within the current row.
+    depth: usize,
+    row_count: usize,
+}
+
+impl RowSkipper {
+    fn skips_token(&mut self, token: &Token, output: &mut String) -> bool {
+        match token.text {
+            _ if !self.is_in_list => {}
+            "(" => {
+                self.row_count += usize::from(self.depth == 0);
+                self.depth += 1;
+                if (self.depth, self.row_count) == (1, 2) {
+                    output.truncate(output.trim_end_matches(',').len());
+                }
+            }
+            ")" if self.depth > 0 => self.depth -= 1,
+            "," => {}
+            _ if self.depth == 0 => *self = Self::default(),
+            _ => {}
+        }
+        self.is_in_list |= token.is_any(&["VALUES"]);
+        self.row_count > 1
     }
 }
 
@@ -84,8 +120,16 @@ mod tests {
             ),
             (
                 "VALUES ('x', E'\\'x', $a$x$a$, x'0f', 1.5e3), (a=2)",
-                "VALUES (?), (a=?)",
+                "VALUES (?)",
             ),
+            (
+                "VALUES (1), (f(2), a), (3) RETURNING (a), (b)",
+                "VALUES (?) RETURNING (a), (b)",
+            ),
+            ("(VALUES (1), (2)), t", "(VALUES (?)), t"),
+            ("VALUES (1, 'a'), (2, 'b'), (3, 'c", "VALUES (?)"),
+            ("VALUES (1),", "VALUES (?)"),
+            ("a IN (1, 2,", "a IN (?"),
             ("SELECT 'truncated", "SELECT ?"),
             ("DO $$ truncated", "DO ?"),
             ("ARRAY [['a', 1], ['b]', [c]]]", "ARRAY [[?], [?, [c]]]"),

@@ -95,6 +95,10 @@ impl Gate {
         replies.any(|reply| reply.action.get_answered_session() == Some(session))
     }
 
+    pub fn count_replies(&self) -> usize {
+        self.unconfirmed_replies.len() + self.uncommitted_replies.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.unconfirmed_replies.is_empty() && self.uncommitted_replies.is_empty()
     }

@@ -94,6 +94,10 @@ impl Writer {
         }
     }
 
+    pub fn count_held_replies(&self) -> usize {
+        self.gate.count_replies()
+    }
+
     /// A staged commit waits for its records before it has a reply. A freeze has its own timeouts.
     fn is_request_awaiting_log(&self) -> bool {
         self.get_uncommitted_size() > 0

@@ -18,6 +18,7 @@ mod leaderless;
 mod limits;
 mod listener;
 mod listing;
+mod load_history;
 mod load_notices;
 mod logins;
 mod nodes;
@@ -97,6 +98,8 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
             "/handoffs/{id}",
             get(handoffs::get_handoff).delete(handoffs::cancel_handoff),
         )
+        .route("/load", get(load_history::get_load))
+        .route("/events", get(load_history::list_events))
         .route("/statements", get(statements::list_statements))
         .route("/sessions", get(inspection::list_sessions))
         .route("/sessions/{id}", delete(inspection::terminate_session))

@@ -7,7 +7,7 @@ use axum::routing::get;
 
 const POLICY: &str =
     "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
-const FILES: [(&str, &str, &str); 4] = [
+const FILES: [(&str, &str, &str); 5] = [
     (
         "/",
         "text/html; charset=utf-8",
@@ -22,6 +22,11 @@ const FILES: [(&str, &str, &str); 4] = [
         "/status.js",
         "text/javascript",
         include_str!("../../assets/status.js"),
+    ),
+    (
+        "/charts.js",
+        "text/javascript",
+        include_str!("../../assets/charts.js"),
     ),
     (
         "/v1/openapi.yaml",

@@ -14,7 +14,7 @@ use std::iter::successors;
 
 use tenure_protocol::messages::gateway_control::Revocation;
 use tenure_protocol::messages::page_server::Predecessor;
-use tenure_protocol::{DatabaseId, Lsn};
+use tenure_protocol::{ClusterVersion, DatabaseId, Lsn};
 
 use super::editor::EditResult;
 use super::placement::NodeChooser;
@@ -201,6 +201,10 @@ impl Catalog {
         };
         successor.history.retention_ms = entry.history.retention_ms;
         successor.usage.reported.data_size = None;
+        if self.get_version() >= ClusterVersion(7) {
+            let ended = entry.handoffs.iter().filter(|it| !it.is_active());
+            successor.handoffs = ended.cloned().collect();
+        }
 
         let mut editor = self.create_editor(entry.clone(), chooser);
         if !entry.is_in_grace_period() {

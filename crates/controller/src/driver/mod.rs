@@ -10,6 +10,7 @@ mod clients;
 mod collector;
 mod failovers;
 mod gauges;
+mod load_history;
 mod monitor;
 mod orphans;
 mod ready_queue;
@@ -45,6 +46,7 @@ use crate::catalog::{
     Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, LogEntry, Nodes, Outcome,
     ProposalTime, RestoreStep, Uptime,
 };
+use crate::load_history::LoadHistory;
 use crate::operator_key::OperatorKey;
 use crate::planner::{FailureDetector, Obstacles, Placer, ZoneReport};
 use crate::raft::{Replica, ReplicaError};
@@ -95,6 +97,7 @@ pub(crate) struct Controller {
     placer: Placer,
     pub zone_report: Mutex<ZoneReport>,
     pub obstacles: Mutex<Obstacles>,
+    pub load_history: Mutex<LoadHistory>,
     probe_requested: Notify,
     work_queue: WorkQueue,
     collection_schedule: collector::Schedule,
@@ -145,6 +148,7 @@ impl Controller {
             placer: Placer::default(),
             zone_report: Mutex::default(),
             obstacles: Mutex::default(),
+            load_history: Mutex::default(),
             probe_requested: Notify::new(),
             work_queue: WorkQueue::default(),
             collection_schedule: collector::Schedule::default(),

@@ -11,6 +11,7 @@ use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::Controller;
+use super::load_history::HistoryRecorder;
 use crate::catalog::{Catalog, DatabaseCommand};
 use crate::planner::{
     Autoscaler, FIRST_WITH_THREAD_LOADS, SAMPLE_INTERVAL, THREAD_SAMPLE_INTERVAL, ThreadReports,
@@ -53,6 +54,7 @@ fn create_timer(period: Duration) -> Interval {
 impl Scaling {
     async fn run_rounds(&self) -> Infallible {
         let (controller, mut timer) = (&self.controller, create_timer(SAMPLE_INTERVAL));
+        let mut recorder = HistoryRecorder::start(controller);
         loop {
             timer.tick().await;
             let reports = controller.collect_load().await;
@@ -60,12 +62,14 @@ impl Scaling {
             let commands = controller.scan_catalog(|catalog| {
                 let mut autoscaler = self.autoscaler.lock();
                 let databases = changed
-                    .into_iter()
+                    .iter()
+                    .copied()
                     .filter_map(|id| catalog.get_database(id));
                 databases.for_each(|database| autoscaler.watch_database(database));
                 autoscaler.plan_round(catalog, &reports, self.origin.elapsed())
             });
             self.propose_commands(commands).await;
+            recorder.record_round(&changed, &reports).await;
         }
     }
 

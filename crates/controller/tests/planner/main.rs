@@ -13,6 +13,7 @@ mod history;
 mod lifecycle;
 mod link_faults;
 mod link_plans;
+mod load_history;
 mod load_model;
 mod ownership;
 mod placement;

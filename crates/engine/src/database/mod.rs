@@ -217,6 +217,11 @@ impl Database {
         sessions.values().filter(is_running).count()
     }
 
+    pub fn count_lock_waits(&self) -> usize {
+        let sessions = self.shared.sessions.borrow();
+        (sessions.keys().filter(|id| self.is_waiting_for_lock(**id))).count()
+    }
+
     /// Returns whether the session's transaction excludes all other writers.
     pub fn holds_write_lock(&self, session: SessionId) -> bool {
         self.shared.get_locks().holds_database_lock(session, true)

@@ -9,7 +9,7 @@ use tenure_protocol::messages::activity::ActivityState;
 use tenure_protocol::statement::Request;
 
 use super::statistics::{
-    MAX_QUERY_SIZE, RequestCounters, StatementStatistics, iter_statement_texts,
+    MAX_QUERY_SIZE, RequestCounters, RunningStatement, StatementStatistics, iter_statement_texts,
 };
 use crate::routing::Delivery;
 use crate::wire::backend::TransactionStatus;
@@ -82,6 +82,11 @@ impl Activity {
             _ => return,
         }
         self.finish_request();
+    }
+
+    pub fn find_running_statement(&self) -> Option<RunningStatement> {
+        self.counters
+            .find_running_statement(self.state_change.elapsed())
     }
 
     /// Counts a request that is still running.

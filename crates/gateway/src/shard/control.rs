@@ -92,7 +92,17 @@ impl Shard {
                 GatewayResponse::Activity(self.list_activity(*database, *process_id))
             }
             GatewayRequest::ListStatements(database) => {
-                GatewayResponse::Statements(self.statistics.borrow().list_statements(*database))
+                let (state, sessions) = (self.state.borrow(), self.list_sessions(*database));
+                let activities = sessions
+                    .iter()
+                    .map(|it| state.sessions[&it.id].activity.borrow());
+                let running =
+                    Vec::from_iter(activities.filter_map(|it| it.find_running_statement()));
+                GatewayResponse::Statements(
+                    self.statistics
+                        .borrow()
+                        .list_statements(*database, &running),
+                )
             }
             GatewayRequest::ReplaceProcess => unreachable!("the main thread answers it"),
         }

@@ -11,12 +11,15 @@ use tenure_protocol::statement::{Output, Request, Step};
 use tenure_protocol::{DatabaseId, SqlError};
 use tenure_sql_core::{CommandTag, CopyRow, redact_names, redact_statement};
 
-/// For one database. When it is reached, the half with the least total time is dropped.
+/// For one database. When it is reached, the half with the least total time is dropped, the running ones last.
 const MAX_STATEMENT_COUNT: usize = 256;
 /// For the shard. When it is exceeded, the database that was used least recently is dropped.
 const MAX_SIZE: usize = 8 << 20;
 /// What a statement takes besides its text.
 const ENTRY_SIZE: usize = 160;
+
+/// A request is listed while it runs once it has lasted this long.
+const MIN_RUNNING_TIME: Duration = Duration::from_secs(1);
 
 /// PostgreSQL's default for `track_activity_query_size`.
 pub(super) const MAX_QUERY_SIZE: usize = 1024;
@@ -24,7 +27,9 @@ pub(super) const MAX_QUERY_SIZE: usize = 1024;
 /// Stands for every text that may not be a statement. With a misplaced quote, its values would look like names.
 const INVALID_TEXT: &str = "<invalid statement>";
 /// The starts of the SQLSTATEs that do not suggest a mistake in the statement's text.
-const EXECUTION_STATES: [&str; 8] = ["22", "23", "27", "40P01", "55", "57014", "58", "P0"];
+const EXECUTION_STATES: [&str; 11] = [
+    "08007", "22", "23", "27", "40", "53", "55", "57014", "57P02", "58", "P0",
+];
 
 pub(super) fn truncate_text(sql: &[u8]) -> &[u8] {
     &sql[..sql.len().min(MAX_QUERY_SIZE)]
@@ -96,19 +101,32 @@ impl Default for StatementStatistics {
 }
 
 impl StatementStatistics {
-    pub fn list_statements(&self, database: DatabaseId) -> Vec<(String, StatementTotals)> {
+    pub fn list_statements(
+        &self,
+        database: DatabaseId,
+        running: &[RunningStatement],
+    ) -> Vec<(String, StatementTotals)> {
         let statements = self.databases.peek(&database).into_iter().flatten();
         let (mut listed, mut invalid_totals) = (Vec::new(), StatementTotals::default());
         for (text, counter) in statements {
-            let (text, totals) = (String::from_utf8_lossy(text), counter.totals.get());
-            match counter.validity.get() {
+            let (text, mut totals) = (String::from_utf8_lossy(text), counter.totals.get());
+            for statement in running.iter().filter(|it| Rc::ptr_eq(&it.counter, counter)) {
+                totals.running_count += 1;
+                totals.total_time += statement.duration;
+            }
+            let min_validity = if totals.running_count > 0 {
+                Validity::Unproven
+            } else {
+                Validity::Invalid
+            };
+            match counter.validity.get().max(min_validity) {
                 Validity::Valid => listed.push((text.into(), totals)),
                 Validity::Unproven => listed.push((redact_names(&text), totals)),
                 Validity::Invalid => invalid_totals += totals,
             }
         }
         listed.push((INVALID_TEXT.into(), invalid_totals));
-        listed.retain(|(_, totals)| totals.call_count > 0);
+        listed.retain(|(_, totals)| totals.call_count + totals.running_count > 0);
         listed
     }
 
@@ -148,7 +166,7 @@ impl StatementStatistics {
             .or_insert_with(Statements::new);
         if statements.len() >= MAX_STATEMENT_COUNT {
             let mut entries = Vec::from_iter(statements.drain());
-            entries.sort_by_key(|(_, counter)| counter.totals.get().total_time);
+            entries.sort_by_key(|(_, it)| (Rc::strong_count(it) > 1, it.totals.get().total_time));
             statements.extend(entries.split_off(MAX_STATEMENT_COUNT / 2));
             self.size -= measure_statements(&entries.into_iter().collect());
         }
@@ -156,6 +174,11 @@ impl StatementStatistics {
         statements.insert(self.redacted_text.as_bytes().into(), counter.clone());
         counter
     }
+}
+
+pub(super) struct RunningStatement {
+    counter: Counter,
+    duration: Duration,
 }
 
 struct StepCounter {
@@ -222,6 +245,13 @@ impl RequestCounters {
         self.steps.get(self.finished_step_count)?.as_ref()
     }
 
+    /// `duration` is the age of the request.
+    pub fn find_running_statement(&self, duration: Duration) -> Option<RunningStatement> {
+        let mut unfinished_steps = self.steps.iter().skip(self.finished_step_count).flatten();
+        let counter = unfinished_steps.next()?.counter.clone();
+        (duration >= MIN_RUNNING_TIME).then_some(RunningStatement { counter, duration })
+    }
+
     pub fn record_outputs(&mut self, outputs: &[Output]) {
         for output in outputs {
             if !matches!(output, Output::Done { .. } | Output::Suspended) {
@@ -273,7 +303,7 @@ impl RequestCounters {
                 StatementTotals {
                     call_count: step.is_call.into(),
                     total_time: duration / statement_count,
-                    row_count: 0,
+                    ..Default::default()
                 },
             );
         }
@@ -290,13 +320,38 @@ mod tests {
     use super::*;
 
     #[test]
+    fn running_statement_is_listed_and_outlasts_the_finished_ones() {
+        let (mut statistics, database) = (StatementStatistics::default(), DatabaseId(1));
+        let counter = statistics.get_counter(database, b"SELECT pg_sleep(5), secret");
+        let totals = StatementTotals {
+            total_time: Duration::from_millis(1),
+            ..Default::default()
+        };
+        for index in 0..1000 {
+            add_totals(
+                &statistics.get_counter(database, format!("fast{index}").as_bytes()),
+                totals,
+            );
+        }
+        let duration = Duration::from_secs(5);
+        let statements =
+            statistics.list_statements(database, &[RunningStatement { counter, duration }]);
+        let actual =
+            (statements.iter()).map(|(text, it)| (text.as_str(), it.running_count, it.total_time));
+        assert_eq!(
+            Vec::from_iter(actual),
+            [("SELECT pg_sleep(?), ?", 1, duration)]
+        );
+    }
+
+    #[test]
     fn the_bounds_keep_the_slowest_statements_and_the_newest_databases() {
         let mut statistics = StatementStatistics::default();
         let mut run_statement = |database, text: String, seconds| {
             let totals = StatementTotals {
                 call_count: 1,
                 total_time: Duration::from_secs(seconds),
-                row_count: 0,
+                ..Default::default()
             };
             let counter = statistics.get_counter(DatabaseId(database), text.as_bytes());
             counter.raise_validity(Validity::Valid);
@@ -306,11 +361,11 @@ mod tests {
         run_statement(0, "slow".into(), 2);
         (0..1000).for_each(|index| run_statement(0, format!("fast{index}"), 1));
 
-        let statements = statistics.list_statements(DatabaseId(0));
+        let statements = statistics.list_statements(DatabaseId(0), &[]);
         assert!(
             statements.len() <= MAX_STATEMENT_COUNT && statements.iter().any(|it| it.0 == "slow")
         );
-        assert!(statistics.list_statements(DatabaseId(1)).is_empty());
+        assert!(statistics.list_statements(DatabaseId(1), &[]).is_empty());
         let size: usize = statistics
             .databases
             .iter()

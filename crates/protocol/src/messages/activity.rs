@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gateway_control::CancelTarget;
 use crate::SessionId;
+use crate::version::FieldSince;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ActivityState {
@@ -41,6 +42,9 @@ pub struct StatementTotals {
     pub total_time: Duration,
     /// Those returned or changed.
     pub row_count: u64,
+    /// The calls that have run for a second and have not ended. `total_time` includes them.
+    #[serde(with = "FieldSince::<7>")]
+    pub running_count: u64,
 }
 
 impl AddAssign for StatementTotals {
@@ -48,5 +52,6 @@ impl AddAssign for StatementTotals {
         self.call_count += other.call_count;
         self.total_time += other.total_time;
         self.row_count += other.row_count;
+        self.running_count += other.running_count;
     }
 }

@@ -219,6 +219,19 @@ pub struct WriterLoad {
     /// The started requests of each gateway incarnation.
     #[serde(with = "FieldSince::<5>")]
     pub gateway_request_counts: Vec<(Revision, u64)>,
+    #[serde(with = "FieldSince::<7>")]
+    pub waits: WaitTimes,
+}
+
+/// The sum of what a writer's requests have waited for each cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WaitTimes {
+    /// For the thread or a worker, and whatever has no other cause, such as a sleep.
+    pub queue: Duration,
+    pub locks: Duration,
+    pub pages: Duration,
+    /// At the output gate.
+    pub log: Duration,
 }
 
 impl WriterLoad {
