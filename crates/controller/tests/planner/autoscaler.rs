@@ -43,7 +43,10 @@ impl Scaler {
         (1..=seconds).filter_map(run_second).collect()
     }
 
-    fn run_round(&mut self, (cpu_ms, hit_count, fetched_page_count, cached_mib): Load) {
+    fn build_reports(
+        &self,
+        (cpu_ms, hit_count, fetched_page_count, cached_mib): Load,
+    ) -> LoadReports {
         let location = &self.script.get_assignment().writer.location;
         let own = WriterLoad {
             database: self.script.id,
@@ -58,7 +61,11 @@ impl Scaler {
             interval: SAMPLE_INTERVAL,
             writers: Vec::from_iter((cpu_ms > 0).then_some(own)),
         };
-        let reports = LoadReports::from([((location.node.id.clone(), location.shard), report)]);
+        LoadReports::from([((location.node.id.clone(), location.shard), report)])
+    }
+
+    fn run_round(&mut self, load: Load) {
+        let reports = self.build_reports(load);
         self.now += SAMPLE_INTERVAL;
         for (_, command) in (self.autoscaler).plan_round(&self.script.catalog, &reports, self.now) {
             self.edit_database(command);
@@ -171,6 +178,18 @@ fn operator_overrules_by_cancelling_or_by_the_setting() {
     scaler.run_load(3600, BUSY);
     assert_eq!(scaler.script.get_entry().handoffs.len(), 2);
     assert_eq!(scaler.script.get_handoff().state, HandoffState::Cancelled);
+}
+
+#[test]
+fn request_is_not_repeated_while_it_is_on_its_way_to_the_catalog() {
+    let mut scaler = Scaler::new();
+    scaler.run_load(2, BUSY);
+    let (catalog, reports) = (&scaler.script.catalog, scaler.build_reports(BUSY));
+    let mut count_commands = |time_ms| {
+        let now = Duration::from_millis(time_ms);
+        scaler.autoscaler.plan_round(catalog, &reports, now).len()
+    };
+    assert_eq!([3000, 3010, 4000].map(&mut count_commands), [1, 0, 1]);
 }
 
 #[test]

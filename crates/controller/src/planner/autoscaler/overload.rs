@@ -59,7 +59,9 @@ impl Pause {
         let half_life_count = now
             .saturating_sub(self.ends_at)
             .div_duration_f64(PAUSE_HALF_LIFE);
-        let duration = self.duration.mul_f64(2.0 * 0.5_f64.powf(half_life_count));
+        let duration = self
+            .duration
+            .mul_f64(2.0 * 0.5_f64.powf(half_life_count.floor()));
         (duration > MIN_PAUSE).then_some(duration.min(MAX_PAUSE))
     }
 }

@@ -57,9 +57,9 @@ impl Reservations {
         self.demand_by_thread.clear();
         self.moves.retain(|id, planned| {
             let database = catalog.get_database(*id);
-            if database.and_then(Database::get_active_handoff).is_none() {
-                planned.ended_at.get_or_insert(now);
-            }
+            // A request of the other kind of round may not have been applied at the first check.
+            planned.ended_at = (database.and_then(Database::get_active_handoff).is_none())
+                .then(|| planned.ended_at.unwrap_or(now));
             let expires_at = (planned.ended_at)
                 .map_or(planned.requested_at + MAX_RESERVATION_TIME, |it| {
                     it + SETTLE_TIME

@@ -26,6 +26,8 @@ use crate::planner::has_effect;
 const SCALE_UP_AFTER: Duration = Duration::from_secs(3);
 /// How long a postponed handoff, whose candidate costs memory and messages, outlasts its reason.
 const WITHDRAW_AFTER: Duration = Duration::from_secs(5);
+/// How long a request may take to reach the catalog, during which the other kind of round may run.
+const PROPOSAL_TIME: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The number of quiet periods for which an operator's choice stands, and a move down is remembered.
 pub(super) const HOLD_FACTOR: u32 = 10;
@@ -90,7 +92,13 @@ impl History {
         let is_unseen = |handoff: &Handoff| {
             handoff.state != HandoffState::Completed && self.last_ended_handoff != Some(handoff.id)
         };
-        now < self.paused_until || database.handoffs.last().is_some_and(is_unseen)
+        now < self.paused_until
+            || self.is_proposing(now)
+            || database.handoffs.last().is_some_and(is_unseen)
+    }
+
+    fn is_proposing(&self, now: Duration) -> bool {
+        now < self.requested_at + PROPOSAL_TIME
     }
 
     pub fn record_needed_size(&mut self, size: Size) {
@@ -154,6 +162,9 @@ impl Decision<'_> {
             Some(handoff) if handoff.is_active() => return self.evaluate_active_handoff(handoff),
             Some(handoff) => self.record_ended_handoff(handoff),
             None => {}
+        }
+        if self.history.is_proposing(self.now) {
+            return None;
         }
         if !self.database.is_autoscaled {
             return self.plan_return();
@@ -302,7 +313,7 @@ impl Decision<'_> {
             true => is_pending,
             false => self.size != self.database.size || self.now < history.paused_until,
         };
-        is_due || self.database.get_active_handoff().is_some()
+        is_due || history.is_proposing(self.now) || self.database.get_active_handoff().is_some()
     }
 }
 
