@@ -69,6 +69,9 @@ pub enum Command {
         /// Also time this many other databases on each compute node of either size
         #[arg(long = "neighbours", value_name = "N", default_value_t = 0)]
         neighbour_count: usize,
+        /// Restart the nodes of a `tenure up --no-restart` behind proxies that add this to every round trip between them
+        #[arg(long, value_name = "MILLISECONDS")]
+        round_trip_ms: Option<u16>,
         #[command(flatten)]
         run: RunArguments,
     },

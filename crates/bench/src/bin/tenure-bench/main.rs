@@ -28,7 +28,7 @@ use tenure_bench::long_queries::measure_long_queries;
 use tenure_bench::neighbours::Neighbours;
 use tenure_bench::postponed::{self, PostponedOptions};
 use tenure_bench::runaway::{self, Runaway, RunawayOptions};
-use tenure_bench::{Load, LoadResult, Statements, Target, commit};
+use tenure_bench::{Impairment, Load, LoadResult, Statements, Target, commit};
 use tenure_checker::{History, Isolation};
 
 const INTERACTIVE_THREAD_COUNT: usize = 4;
@@ -135,10 +135,19 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
             no_control,
             temp_table_mib,
             neighbour_count,
+            round_trip_ms,
             run,
         } => {
             let target = run.target.resolve_target()?;
             let admin = target.get_admin()?;
+            let mut delayed_cluster = None;
+            if let Some(round_trip) = round_trip_ms.map(|it| Duration::from_millis(it.into())) {
+                let mut nodes = run.target.find_local_nodes()?;
+                let ids = nodes.list_ids();
+                let proxies = nodes.restart_behind_proxies(admin, &ids).await?;
+                proxies.impair_links(&ids, &ids, Impairment::Delay(round_trip));
+                delayed_cluster = Some((nodes, proxies));
+            }
             let options = HandoffOptions {
                 handoff_count: handoff_count.get(),
                 database_count: moved_count.get(),
@@ -158,7 +167,9 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
                     Figures::Handoff(report.into())
                 })
             };
-            run_measurement(&target, &run, json, measure).await
+            let result = run_measurement(&target, &run, json, measure).await;
+            drop(delayed_cluster);
+            result
         }
         Command::Postponed {
             duration,
