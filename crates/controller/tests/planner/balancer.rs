@@ -229,6 +229,28 @@ fn wakes_avoid_busy_threads_and_a_storm_of_them_is_spread() {
 }
 
 #[test]
+fn batch_of_failovers_spreads_its_busy_writers_and_fills_no_thread_first() {
+    let mut model = Model::create_crowded(Small, &[&[0.3; 2][..], &[0.0; 3000]].concat());
+    model.add_node("small-1", 3, None);
+    model.add_tenant(Small, 0.3);
+    model.run_seconds(5);
+    let ids = Vec::from_iter(model.tenants[..3002].iter().map(|it| it.id));
+    let batch = model.placer.place_failovers(&model.catalog, &ids);
+    let (mut counts, mut busy_shards) = ([0; 3], BTreeSet::from([model.get_location(3002).shard]));
+    for group in batch.groups {
+        counts[usize::from(group.target.shard)] += group.lost_writers.len();
+        if ids[..2].contains(&group.lost_writers[0].0) {
+            busy_shards.insert(group.target.shard);
+        }
+    }
+    assert!(
+        counts.iter().all(|it| (850..=1150).contains(it)),
+        "{counts:?}"
+    );
+    assert_eq!(busy_shards.len(), 3);
+}
+
+#[test]
 fn overcommitted_node_sheds_its_excess_of_idle_writers() {
     let mut model = Model::new();
     model.add_node("large-1", 2, Some(10));

@@ -59,7 +59,7 @@ pub struct Model {
     pub slow_time: Duration,
     pub utilizations: BTreeMap<(NodeId, u16), f64>,
     pub random: StdRng,
-    placer: Placer,
+    pub placer: Placer,
     step_count: u32,
     moving_ids: Vec<DatabaseId>,
 }

@@ -19,7 +19,7 @@ struct Thread {
     reserved: f64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct ThreadDemands {
     /// Indexed by shard.
     threads: BTreeMap<NodeId, Vec<Thread>>,
@@ -68,6 +68,10 @@ impl ThreadDemands {
         for (id, demand) in databases.filter(|(_, demand)| *demand > 10.0 * MIN_DEMAND) {
             self.databases.entry(id).or_insert(demand);
         }
+    }
+
+    pub(super) fn is_busy(&self, id: DatabaseId) -> bool {
+        self.databases.contains_key(&id)
     }
 
     pub(super) fn get_demand(&self, id: DatabaseId) -> f64 {

@@ -18,10 +18,12 @@ impl Placer {
     pub fn place_failovers(&self, catalog: &Catalog, ids: &[DatabaseId]) -> FailoverBatch {
         let compute_nodes = catalog.get_nodes().iter_role(Role::Compute);
         let faulty_peers = BTreeSet::from_iter(compute_nodes.flat_map(|it| it.link_faults.keys()));
+        let mut pending_loads = self.pending_loads.lock().clone();
         let describe_database = |id: &DatabaseId| {
             let database: &Database = catalog.get_database(*id)?;
             let writer = &database.get_assignment()?.writer.location;
             let needs_own_choice = database.size > Size::Small
+                || pending_loads.demands.is_busy(*id)
                 || database.get_active_handoff().is_some()
                 || database
                     .iter_acceptors()
@@ -34,9 +36,9 @@ impl Placer {
             Some((key, database, writer.id))
         };
         let mut databases = Vec::from_iter(ids.iter().filter_map(describe_database));
-        databases.sort_by_key(|(key, ..)| *key);
+        // The demand of the others lasts only for their starts, so the busy ones choose first.
+        databases.sort_by_key(|(key, it, _)| (!pending_loads.demands.is_busy(it.id), *key));
         let max_group_length = (databases.len() / MIN_CHOICE_COUNT).max(1);
-        let mut pending_loads = self.pending_loads.lock().clone();
         let groups = (databases.chunk_by(|first, second| first.0 == second.0))
             .flat_map(|similar| similar.chunks(max_group_length))
             .filter_map(|group| {
@@ -44,8 +46,15 @@ impl Placer {
                 let command = DatabaseCommand::FailOver(writer);
                 let placement = place_edit(catalog, &pending_loads, database, &command, None)?;
                 pending_loads.add_placement(&placement, group.len() as i32);
+                let target = placement.shard?;
+                let mut shared_loads = self.pending_loads.lock();
+                for (_, database, _) in group {
+                    for demands in [&mut pending_loads.demands, &mut shared_loads.demands] {
+                        demands.reserve_thread(&target.node, target.shard, database.id);
+                    }
+                }
                 Some(FailoverGroup {
-                    target: placement.shard?,
+                    target,
                     lost_writers: group
                         .iter()
                         .map(|(_, it, writer)| (it.id, *writer))
