@@ -31,6 +31,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Reusing freed blocks](decisions/engine/allocator.md)
 - [Bulk loads and cache misses](decisions/engine/bulk-loads-and-misses.md)
 - [What a connection keeps from an older snapshot](decisions/engine/connection-reuse.md)
+- [A cursor is one enum of states, and a repeated query has a checksum](decisions/engine/cursor-states.md)
 - [The engine's commit path](decisions/engine/engine-commit-path.md)
 - [Snapshots and conflicts in the engine](decisions/engine/engine-isolation.md)
 - [Huge pages on compute](decisions/engine/huge-pages.md)
@@ -209,7 +210,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A write that a `ctid` guards changed a later version, or another row](bugs/cursors-and-table-locks/ctid-matches-a-later-row.md)
 - [A cursor accepted a write inside WITH](bugs/cursors-and-table-locks/cursor-accepts-write.md)
 - [A cursor evaluated a subquery in a branch that it did not take](bugs/cursors-and-table-locks/cursor-evaluates-unchosen-subquery.md)
-- [A cursor skipped rows in a rolling upgrade](bugs/cursors-and-table-locks/cursor-moves-between-releases.md)
+- [A cursor skipped rows in a rolling upgrade](bugs/cursors-and-table-locks/cursor-moves-between-releases.md) (superseded)
 - [A locking cursor returned rows that its transaction had deleted](bugs/cursors-and-table-locks/cursor-returns-own-deleted-row.md)
 - [A cursor returned the results of calls that were undone](bugs/cursors-and-table-locks/cursor-returns-undone-results.md)
 - [A locking cursor returned unlocked rows after `ROLLBACK TO`](bugs/cursors-and-table-locks/cursor-returns-unlocked-rows.md)
@@ -219,6 +220,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [FETCH ignored the row limit of its execution](bugs/cursors-and-table-locks/fetch-ignores-row-limit.md)
 - [A fetch resolved the names of its query again](bugs/cursors-and-table-locks/fetch-resolves-names-again.md)
 - [The calls of a later fetch had the settings of the first](bugs/cursors-and-table-locks/fetched-call-uses-old-settings.md)
+- [Cursors that started late or ran ahead gave wrong answers](bugs/cursors-and-table-locks/guards-for-late-and-early-cursors.md)
 - [A handoff before `cluster upgrade` changed a transaction's outcome](bugs/cursors-and-table-locks/handoff-before-upgrade-drops-state.md)
 - [A held cursor failed, and its writes committed](bugs/cursors-and-table-locks/held-cursor-commits-after-error.md)
 - [The last round of `CREATE INDEX` held all writers for seconds](bugs/cursors-and-table-locks/index-last-round-blocks-writers.md)
@@ -231,7 +233,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A cursor with a volatile call returned rows from after its DECLARE](bugs/cursors-and-table-locks/postponed-start-sees-later-commits.md)
 - [A routine that raised `55P03` committed a write skew](bugs/cursors-and-table-locks/raised-lock-error-drops-reads.md)
 - [A reader overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/reader-overwrites-exclusive-change.md)
-- [A `STABLE` function in a rechecked row sees later commits (open)](bugs/cursors-and-table-locks/recheck-gives-function-newer-snapshot.md)
+- [A `STABLE` function in a rechecked row sees later commits](bugs/cursors-and-table-locks/recheck-gives-function-newer-snapshot.md)
 - [A routine got 40001 after it had waited for a migration](bugs/cursors-and-table-locks/restarted-routine-gets-conflict.md)
 - [A locking cursor omitted a row that a rollback had restored](bugs/cursors-and-table-locks/rollback-leaves-row-omitted.md)
 - [A routine's cursor locked all its rows when it opened](bugs/cursors-and-table-locks/routine-cursor-locks-unfetched-rows.md)

@@ -43,6 +43,8 @@ pub struct RequestedLocks {
     pub clauses: Arc<Vec<LockingClause>>,
     /// A clause reaches rows that have no keys, such as those of a virtual table.
     pub locks_database: bool,
+    /// The temp tables under a clause that is not among `clauses`, or has no keys for them.
+    pub unkeyed_temp_tables: Vec<String>,
     pub tables: Option<TableLocks>,
 }
 

@@ -50,3 +50,5 @@ An undivided query also calls `nextval` and `setval` for all rows, which no refu
 **Failed attempt.** The division under a `LIMIT` was then built: the input carries the limit as it does an offset, and the fetches stop there. That commits the fetched rows, and gives a declared cursor its snapshot.
 But the input no longer stops at the limit, and every function is volatile by default. With a function that only reads, a loop with `LIMIT 3` over 300,000 rows took 37 to 64 ms instead of 3 to 12 (a debug build on a busy host).
 A serializable transaction with such a cursor got `40001` for another's insert far beyond its rows, where it had committed. `setval` directly in the filter was still not divided, nor were joins and subqueries. It was not kept.
+
+**Later.** The open wrong answer is now [an error](guards-for-late-and-early-cursors.md).

@@ -20,3 +20,5 @@ also refuses any call of such a function.
 **Still open.** A filter that fdb380dc evaluated wrongly continues at the same row number of the right result (`known_issue_cursor_from_the_last_release_repeats_no_row_after_a_wrong_filter`).
 That release transfers the query, its snapshot and a count, and nothing about the rows. The test has two cursors with the same wrong construct and the same count, of which only one has passed a row on which
 the builds differ. So a check of the text or the plan also refuses the right one. To tell them apart, this build would have to evaluate the skipped rows as fdb380dc did, with its translator, routines and SQLite.
+
+Superseded by [a checksum of the returned rows](../../decisions/engine/cursor-states.md).

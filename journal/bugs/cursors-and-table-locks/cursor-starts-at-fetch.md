@@ -24,3 +24,5 @@ At first only the first fetch checked that, so a later one returned the old valu
 **Still open.** A cursor that starts at its first fetch sees the writes of a function that precedes it (`known_issue_declared_locking_cursor_with_a_volatile_call_sees_no_write_of_a_function`), as an independent tester of the fixes (a model) found.
 Beside a temp table, so does one whose values exceed 64 MiB or raise an error. Starting it before each volatile call would make its calls and take its locks early, and refuse the commit if it is then fetched only in part.
 No code was attempted.
+
+**Later.** The open wrong answer is now [an error](guards-for-late-and-early-cursors.md).

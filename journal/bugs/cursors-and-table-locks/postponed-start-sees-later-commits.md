@@ -15,3 +15,5 @@
 **Still open.** That repetition (`known_issue_undivided_cursor_with_a_writing_call_has_the_rows_of_its_declaration`), since a connection has one snapshot. The same holds in a session with temp objects, after any schema change,
 and for an input of over 16 MiB. Running the query at `DECLARE` would make its writes early, and refuse the commit of a cursor that is never fetched. A `40001` would hit changes that do not affect the result.
 [Dividing the query under its limit](calls-for-unfetched-rows.md) passed that test, and was undone because it made right transactions fail.
+
+**Later.** The open wrong answer is now [an error](guards-for-late-and-early-cursors.md).

@@ -1,4 +1,4 @@
-# A `STABLE` function in a rechecked row sees later commits (open)
+# A `STABLE` function in a rechecked row sees later commits
 
 **Found by** an independent tester of the fixes (a model). fdb380dc has it too.
 
@@ -9,3 +9,5 @@
 **No fix was attempted.** The function's statements would need a second connection at the cursor's snapshot.
 
 **Test.** `known_issue_stable_function_in_a_rechecked_row_has_the_snapshot_of_its_cursor`.
+
+**Later.** The open wrong answer is now [an error](guards-for-late-and-early-cursors.md).

@@ -64,3 +64,5 @@ Taking the database would help both, but would stop all writers for a whole job.
 The tester also found that a serializable cursor omits a row which has changed since its `DECLARE`, although it is unlocked at the fetch (`known_issue_serializable_cursor_omits_no_row_that_is_unlocked_at_its_fetch`). fdb380dc does too. No fix was tried.
 
 **Limits.** A handoff to or from fdb380dc transfers no scan that has claimed a row.
+
+**Later.** The open wrong answer is now [an error](guards-for-late-and-early-cursors.md).

@@ -28,3 +28,5 @@ which the preupdate hook fills and an exception block undoes.
 
 **Still open.** A query with a volatile call, or with the clause in a subquery (`known_issue_cursor_with_a_volatile_call_omits_the_deleted_rows_of_a_temp_table`). A clause keeps the translator from
 [dividing](calls-for-unfetched-rows.md) a query with a call in its filter or with `nextval`, so a partly fetched cursor that is right would get `0A000` at its commit. Whether a statement has such a call is not yet known at a subquery.
+
+**Later.** The open wrong answer is now [an error](guards-for-late-and-early-cursors.md).

@@ -98,7 +98,6 @@ impl FeedTarget for EngineTarget {
 
     async fn install_part(&mut self, part: StatePart) -> Result<(), TargetError> {
         let engine = self.get_engine()?;
-        engine.set_predecessor_format(self.format);
         match part {
             StatePart::Pages(pages) => engine.install_pages(pages)?,
             StatePart::Statements {

@@ -22,8 +22,8 @@ mod warming;
 use std::rc::Rc;
 
 use tenure_pages::{PageStore, PageView};
-use tenure_protocol::statement::{PragmaSet, SessionState, Settings, TypeOid};
-use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_protocol::statement::{Execution, PragmaSet, SessionState, Settings, TypeOid};
+use tenure_protocol::{ClusterVersion, Lsn, SqlError, SqlState};
 use tenure_runtime::limits::{Limits, create_limit_error};
 use tenure_runtime::memory::Reservation;
 use tenure_sql::{SearchPath, Template, Translation, is_migration_step, is_schema_edit};
@@ -74,6 +74,8 @@ pub struct Connection {
     /// Such changes have been rolled back.
     has_invalid_schema: bool,
     pragmas: PragmaSet,
+    /// Replaces the cluster version during one translation.
+    translation_version: Option<ClusterVersion>,
     /// The search path of the statement whose plan was looked up last.
     search_path: SearchPath,
     /// The settings from which `search_path` was parsed, if they are known.
@@ -108,6 +110,7 @@ impl Connection {
             has_initial_pragmas: false,
             has_uncommitted_schema: false,
             has_invalid_schema: false,
+            translation_version: None,
             pragmas: PragmaSet::default(),
             search_path: SearchPath::DEFAULT,
             settings: None,
@@ -217,6 +220,33 @@ impl Connection {
                 .insert(sql, parameter_types, &self.search_path, plan.clone());
         }
         Ok(plan)
+    }
+
+    /// Returns the plan that `execution` has in the cluster version `version`. It uses no cache.
+    pub async fn prepare_plan_at_version(
+        &mut self,
+        task: &Task,
+        execution: &Execution,
+        version: ClusterVersion,
+    ) -> Result<Rc<Plan>, SqlError> {
+        self.set_search_path(SearchPath::for_translation(&execution.settings));
+        let prepare_plan = |connection: &mut Self| {
+            connection.synchronize(task.environment.state.get().pragmas)?;
+            connection.translation_version = Some(version);
+            let sql = String::from_utf8_lossy(&execution.sql);
+            let result = translate_statement(
+                &sql,
+                &execution.parameter_types,
+                &connection.search_path,
+                connection,
+                &connection.relations.schema,
+            );
+            connection.translation_version = None;
+            connection
+                .compile_translation(result?.0.into())
+                .map(Rc::new)
+        };
+        self.run(task, prepare_plan).await
     }
 
     /// Like [`Self::prepare_plan`], for a worker. The writer's thread has compiled the one statement of

@@ -179,10 +179,6 @@ impl Plan {
         self.program_use.calls_non_volatile_routine && self.program_use.opens_read_cursor
     }
 
-    pub fn calls_set_routine(&self) -> bool {
-        self.program_use.calls_set_routine
-    }
-
     /// Returns how a cursor can make its calls at each fetch.
     pub fn find_fetched_calls(&self) -> Option<&FetchedCalls> {
         (self.translation.fetched_calls.as_deref())
@@ -342,8 +338,7 @@ impl Plan {
             self.rows_before_error.set(std::mem::take(&mut result.rows));
         }
         let timing = self.translation.call_timing;
-        result.required_count =
-            tracker.map_or(0, |it| it.get_required_count(timing, result.row_count));
+        result.required_count = tracker.map_or(0, |it| it.finish(timing, result.row_count, 1));
         outcome.map(|()| result)
     }
 

@@ -199,7 +199,7 @@ impl SchemaSource for Connection {
     }
 
     fn get_cluster_version(&self) -> tenure_protocol::ClusterVersion {
-        self.view.get_cluster_version()
+        (self.translation_version).unwrap_or_else(|| self.view.get_cluster_version())
     }
 
     fn record_work(&self, cost: usize) -> Result<(), SqlError> {

@@ -14,12 +14,13 @@ use tenure_sql::routines::create_unsupported_error;
 use tenure_sql::{LockingClause, SearchPath};
 use tenure_transaction::ReadSet;
 
-use super::pending_rows::read_declared_queries;
+use super::declaration::read_declared_queries;
 use super::recheck::recheck_changed_rows;
+use super::repetition::open_stream;
 use super::row_locks::{append_locks, lock_next_row, write_locked_rows};
+use super::temp_rows::check_unkeyed_temp_lock;
 use crate::OutputSink;
-use crate::connection::{Connection, Progress, RunningPlan};
-use crate::handoff::transfer::check_released_row_order;
+use crate::connection::{Connection, Progress};
 use crate::row_state::clause_state::ClauseState;
 use crate::statement::latest_snapshot_retry::validate_newer_reads;
 use crate::statement::nested::serve_query_calls;
@@ -28,15 +29,13 @@ use crate::statement::read_locks::lock_fetched_reads;
 use crate::statement::scope::TransactionScope;
 use crate::statement::snapshots::{abort_for_conflict, refresh_stale_snapshot};
 use crate::transaction::{
-    AccessOptions, AccessOutcome, LocalStream, Portal, PortalQuery, RowLocks, RowOrigin, Stream,
+    AccessOptions, AccessOutcome, CursorState, Portal, PortalQuery, RowLocks, RowOrigin, Stream,
     WriteTarget, create_update_conflict_error,
 };
 use crate::workers::{PartOptions, WorkerQuery};
 
 /// Holds a typical row without growing.
 pub const INITIAL_ROWS_CAPACITY: usize = 256;
-/// How many bytes of skipped rows are encoded at a time.
-const SKIPPED_PART_SIZE: usize = 32 << 10;
 /// A new portal keeps its connection if opening it exceeded both limits. The time alone would make each
 /// stall of the thread cost a connection.
 const MAX_CLOSED_STREAM_TIME: Duration = Duration::from_millis(5);
@@ -55,13 +54,13 @@ pub async fn send_rows(
     outputs: &mut OutputBuffer<'_, impl OutputSink>,
 ) -> Result<bool, SqlError> {
     let mut row_count = 0;
-    let mut is_query_done = portal.query.is_none() && portal.pending_rows.is_none();
+    let mut is_query_done = portal.state.is_complete();
     while row_count < max_row_count {
         outputs
             .flush(&scope.context.task, &scope.context.shared.store)
             .await?;
         let max_size = outputs.get_free_size();
-        if let (Some(query), true) = (&mut portal.query, portal.rows.is_empty()) {
+        if let (Some(query), true) = (portal.state.get_query_mut(), portal.rows.is_empty()) {
             let production = produce_rows(scope, query, max_size, max_row_count - row_count);
             let locks;
             (portal.rows, locks, is_query_done) = Box::pin(production).await?;
@@ -76,6 +75,7 @@ pub async fn send_rows(
         outputs.push_notices(&scope.context.task);
         check_settings(scope, portal)?;
         check_origin(portal)?;
+        check_unkeyed_temp_lock(&scope.transaction.page_rows, portal)?;
         outputs.push_rows(match portal.locks {
             Some(_) => {
                 Box::pin(split_locked_rows(
@@ -97,7 +97,7 @@ pub async fn send_rows(
             return Ok(false);
         }
     }
-    if let Some(query) = &mut portal.query {
+    if let Some(query) = portal.state.get_query_mut() {
         query.definition.run_time += scope.context.task.progress.get_run_time();
     }
     outputs.push(Output::Suspended);
@@ -115,8 +115,10 @@ fn find_omitting_savepoint(scope: &TransactionScope<'_>, query: &PortalQuery) ->
 
 /// In PostgreSQL, a row has the settings of its fetch. Here it has those of its query's start.
 fn check_settings(scope: &TransactionScope<'_>, portal: &Portal) -> Result<(), SqlError> {
-    let checksum =
-        (portal.query.as_ref()).map_or(portal.settings_checksum, |it| it.find_settings_checksum());
+    let checksum = portal
+        .state
+        .get_query()
+        .map_or(portal.settings_checksum, |it| it.find_settings_checksum());
     check_settings_checksum(scope, checksum)
 }
 
@@ -137,7 +139,8 @@ pub fn check_settings_checksum(
 
 /// In PostgreSQL, a row gets its calls and locks at its fetch. Here all rows may have got them at the first.
 pub fn check_origin(portal: &Portal) -> Result<(), SqlError> {
-    if portal.origin != RowOrigin::Undone || portal.rows.is_empty() && portal.pending_rows.is_none()
+    if portal.origin != RowOrigin::Undone
+        || portal.rows.is_empty() && portal.state.get_calls().is_none()
     {
         return Ok(());
     }
@@ -191,7 +194,7 @@ pub fn keep_new_portal(
         &mut scope.transaction.portals,
         shared.config.limits.max_cursor_count,
     );
-    if portals.iter().filter(|it| !it.is_declared()).count() >= max_count {
+    if portals.iter().filter(|it| !it.state.is_declared()).count() >= max_count {
         shared.close_portal(portal);
         let message = format!("a transaction may have at most {max_count} open cursors");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
@@ -199,10 +202,11 @@ pub fn keep_new_portal(
     // Some drivers open a portal for every query of a single row, and never fetch from it.
     let is_cheap = task.usage.cpu_time.get() <= MAX_CLOSED_STREAM_TIME
         || task.progress.check_count.get() <= MAX_CLOSED_STREAM_CHECK_COUNT;
-    if let Some(query) = &mut portal.query {
+    let is_declared = portal.state.is_declared();
+    if let Some(query) = portal.state.get_query_mut() {
         let is_closed = |stream: &mut Stream| {
             // One that has not started holds no read of its snapshot, and is cheap to start again.
-            query.definition.is_declared
+            is_declared
                 || query.definition.is_private && query.definition.produced_row_count == 0
                 || is_cheap
                     && !query.definition.inputs.external_reads.is_incomplete()
@@ -222,19 +226,27 @@ pub async fn fetch_rows(
     let mut portal = scope
         .transaction
         .remove_portal(limit.cursor)
+        // Only an execution can start such a cursor.
+        .filter(|it| !matches!(it.state, CursorState::Declared(_)))
         .ok_or_else(|| create_missing_cursor_error(limit.cursor))?;
     let (initial_rows, initial_locks) = (portal.rows.clone(), portal.locks.clone());
-    let initial_count = (portal.query.as_ref()).map_or(0, |it| it.definition.produced_row_count);
-    let clause_state =
-        (portal.query.as_ref()).and_then(|it| it.definition.inputs.clause_state.as_deref());
+    let produced_rows = (portal.state.get_query())
+        .map(|it| (it.definition.produced_row_count, it.definition.row_checksum));
+    let clause_state = portal
+        .state
+        .get_query()
+        .and_then(|it| it.definition.inputs.clause_state.as_deref());
     let settled_count = clause_state.map_or(0, ClauseState::get_settled_count);
     let result = send_rows(scope, &mut portal, get_max_row_count(Some(limit)), outputs).await;
     // After a freeze the step runs again. After any other error, no client can fetch from the portal.
     let is_suspended = result.as_ref().is_err_and(is_suspension_error);
     if is_suspended {
         (portal.rows, portal.locks) = (initial_rows, initial_locks);
-        if let Some(query) = &mut portal.query {
-            query.definition.produced_row_count = initial_count;
+        if let Some(query) = portal.state.get_query_mut() {
+            (
+                query.definition.produced_row_count,
+                query.definition.row_checksum,
+            ) = produced_rows.unwrap_or_default();
             (query.definition.inputs.clause_state.iter_mut())
                 .for_each(|it| it.truncate(settled_count));
             scope.context.shared.close_stream(query.stream.take());
@@ -261,16 +273,13 @@ pub fn create_missing_cursor_error(id: CursorId) -> SqlError {
 /// Closes the portals whose unfinished queries satisfy `is_closed`.
 pub fn close_queries(scope: &mut TransactionScope<'_>, is_closed: impl Fn(&PortalQuery) -> bool) {
     let portals = (scope.transaction.portals)
-        .extract_if(.., |it| it.query.as_deref().is_some_and(&is_closed));
+        .extract_if(.., |it| it.state.get_query().is_some_and(&is_closed));
     portals.for_each(|portal| scope.context.shared.close_portal(portal));
 }
 
 /// Precedes a write, and runs each query on the session's connection to its end.
 pub async fn finish_private_queries(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
     Box::pin(read_declared_queries(scope)).await?;
-    close_queries(scope, |it| {
-        it.definition.is_private && it.definition.is_declared
-    });
     if scope.transaction.portals.is_empty()
         || Box::pin(buffer_queries(scope, |it| it.definition.is_private)).await?
     {
@@ -304,18 +313,22 @@ async fn buffer_queries(
     is_selected: impl Fn(&PortalQuery) -> bool,
 ) -> Result<bool, SqlError> {
     let mut are_all_done = true;
-    let locks_rows = (scope.transaction.portals.iter().flat_map(|it| &it.query))
+    let locks_rows = scope
+        .transaction
+        .iter_queries()
         .any(|it| is_selected(it) && it.locks_rows());
     if locks_rows {
         // A suspension would keep the rows, and could release their locks.
         scope.context.task.record_irreversible_effect()?;
     }
     for index in 0..scope.transaction.portals.len() {
-        let Some(mut query) = scope.transaction.portals[index]
-            .query
-            .take_if(|it| is_selected(it))
-        else {
-            continue;
+        let state = &mut scope.transaction.portals[index].state;
+        let mut query = match std::mem::take(state) {
+            CursorState::Streaming(query) if is_selected(&query) => query,
+            other_state => {
+                *state = other_state;
+                continue;
+            }
         };
         let mut result = produce_rows(scope, &mut query, scope.get_free_row_size(), u64::MAX).await;
         scope.context.shared.close_stream(query.stream.take());
@@ -324,11 +337,13 @@ async fn buffer_queries(
         if let Ok((_, locks, _)) = &mut result {
             append_locks(&mut portal.locks, &query, std::mem::take(locks));
         }
-        portal.query = (!matches!(result, Ok((_, _, true)))).then_some(query);
+        if !matches!(result, Ok((_, _, true))) {
+            portal.state = CursorState::Streaming(query);
+        }
         portal.rows = scope
             .context
             .reserve_rows([&portal.rows[..], &result?.0].concat());
-        are_all_done &= portal.query.is_none();
+        are_all_done &= portal.state.is_complete();
     }
     Ok(are_all_done)
 }
@@ -459,7 +474,7 @@ async fn advance_stream(
         .as_deref()
         .is_some_and(ClauseState::has_changed_rows)
     {
-        query.definition.produced_row_count += row_count;
+        query.definition.add_produced_rows(row_count, &rows);
     }
     Ok((
         context.reserve_rows(rows),
@@ -492,96 +507,9 @@ async fn advance_worker_stream(
     };
     add_fetched_reads(scope, query, part.reads)?;
     let output = part.output?;
-    query.definition.produced_row_count += output.row_count;
+    (query.definition).add_produced_rows(output.row_count, &output.rows);
     query.stream = (!output.is_done).then_some(Stream::Worker(stream));
     Ok(Some((output.rows, output.is_done)))
-}
-
-/// Starts `query` in the state of its first start, and skips the rows that it has produced.
-pub async fn open_stream(
-    scope: &mut TransactionScope<'_>,
-    query: &mut PortalQuery,
-) -> Result<LocalStream, SqlError> {
-    let context = scope.context;
-    let state = context
-        .task
-        .environment
-        .state
-        .replace(query.definition.state);
-    let mut connection = None;
-    let result = restart_query(scope, query, &mut connection).await;
-    context.task.environment.state.set(state);
-    match result {
-        Ok(plan) => Ok(LocalStream { plan, connection }),
-        Err(error) => {
-            connection
-                .into_iter()
-                .for_each(|it| context.shared.return_connection(it));
-            Err(error)
-        }
-    }
-}
-
-/// Fills `own_connection`, unless the query uses the session's.
-async fn restart_query(
-    scope: &mut TransactionScope<'_>,
-    query: &mut PortalQuery,
-    own_connection: &mut Option<Box<Connection>>,
-) -> Result<RunningPlan, SqlError> {
-    let (context, execution) = (scope.context, query.definition.execution.clone());
-    let connection = scope
-        .open_portal_connection(&query.snapshot, query.definition.is_private, own_connection)
-        .await?;
-    let plan = (connection.prepare_plan(
-        &context.task,
-        &execution.sql,
-        &execution.parameter_types,
-        &execution.settings,
-    ))
-    .await?;
-    plan.check_execution(&execution)?;
-    if query.definition.is_from_other_release {
-        (connection.run(&context.task, |it| check_released_row_order(it, &plan))).await?;
-        query.definition.is_from_other_release = false;
-    }
-    query.definition.inputs.rewind();
-    let skipped_count = query.definition.produced_row_count;
-    match skipped_count {
-        0 => query.definition.inputs.external_reads = Default::default(),
-        _ => query.definition.inputs.external_reads.start_replay(),
-    }
-    let start = || {
-        let (mut plan, mut row_count) = (RunningPlan::start(plan, &execution)?, 0);
-        while row_count < skipped_count {
-            if plan.write_rows(
-                &mut Vec::new(),
-                SKIPPED_PART_SIZE,
-                &mut row_count,
-                skipped_count,
-            )? == Progress::Done
-            {
-                let message =
-                    format!("a cursor that has returned {skipped_count} rows has only {row_count}");
-                return Err(SqlError::new(SqlState::INTERNAL_ERROR, message));
-            }
-        }
-        Ok(plan)
-    };
-    let record = &context.task.environment.nested;
-    let notice_count = record.borrow().count_notices();
-    let result = continue_query(scope, query, own_connection.as_deref_mut(), start).await;
-    if skipped_count > 0 {
-        // The client has got those of the skipped rows.
-        record.borrow_mut().truncate_notices(notice_count);
-    }
-    let reads = &mut query.definition.inputs.external_reads;
-    if skipped_count == 0 || context.task.check_interrupt().is_err() || reads.finish_replay() {
-        return result;
-    }
-    Err(create_unsupported_error(
-        "restarting a cursor that has read other sessions or their locks, or the clock over 65,536 times,",
-        "Fetch all its rows at once.",
-    ))
 }
 
 /// Runs `function`, which advances `query` on `connection`, and adds its reads to the transaction's.

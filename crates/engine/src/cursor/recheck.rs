@@ -4,13 +4,14 @@
 
 use tenure_pages::Snapshot;
 use tenure_protocol::SqlError;
+use tenure_transaction::{KeyRange, ReadSet, TreeId};
 
 use crate::connection::Connection;
 use crate::row_state::clause_state::ClauseState;
 use crate::statement::nested::serve_query_calls;
 use crate::statement::scope::TransactionScope;
 use crate::task::Task;
-use crate::transaction::{AccessOptions, PortalQuery, WriteTarget};
+use crate::transaction::{AccessOptions, PortalQuery, WriteTarget, create_update_conflict_error};
 
 /// `query` has no stream.
 pub async fn recheck_changed_rows(
@@ -22,7 +23,17 @@ pub async fn recheck_changed_rows(
         &mut query.definition.inputs,
         &mut context.task.environment.inputs.borrow_mut(),
     );
+    context.task.environment.nested.borrow_mut().routine_trees = Some(Vec::new());
     let result = run_recheck_query(scope, query, &mut connection).await;
+    let routine_trees = context
+        .task
+        .environment
+        .nested
+        .borrow_mut()
+        .routine_trees
+        .take();
+    let result =
+        result.and_then(|()| check_routine_reads(scope, query, routine_trees.unwrap_or_default()));
     std::mem::swap(
         &mut query.definition.inputs,
         &mut context.task.environment.inputs.borrow_mut(),
@@ -31,6 +42,25 @@ pub async fn recheck_changed_rows(
         .into_iter()
         .for_each(|it| context.shared.return_connection(it));
     result
+}
+
+/// A recheck runs at the head, where PostgreSQL's routines keep the snapshot of `query`. Fails unless the trees that their
+/// queries have opened are the same at both.
+fn check_routine_reads(
+    scope: &TransactionScope<'_>,
+    query: &PortalQuery,
+    routine_trees: Vec<Option<Vec<TreeId>>>,
+) -> Result<(), SqlError> {
+    let mut reads = ReadSet::default();
+    for trees in routine_trees {
+        let trees = trees.ok_or_else(create_update_conflict_error)?;
+        (trees.into_iter()).for_each(|tree| reads.add_range(tree, KeyRange::all()));
+    }
+    let commits = scope.context.get_locks().commits.borrow();
+    match !reads.is_empty() && commits.has_changed(&reads, query.snapshot.get_version().lsn) {
+        true => Err(create_update_conflict_error()),
+        false => Ok(()),
+    }
 }
 
 async fn run_recheck_query(

@@ -16,8 +16,7 @@ use crate::row_state::clause_state::LockedRow;
 use crate::sqlite::WritePosition;
 use crate::statement::scope::{RequestContext, TransactionScope};
 use crate::transaction::{
-    BufferedLocks, PendingRows, PortalQuery, RowLocks, create_update_conflict_error,
-    get_clause_mode,
+    BufferedLocks, CallInput, PortalQuery, RowLocks, create_update_conflict_error, get_clause_mode,
 };
 
 /// Like [`RunningPlan::write_rows`]. If `locks` is present, it gets an element for each row.
@@ -105,10 +104,7 @@ pub fn create_held_locks(
         temp_trees: iter_temp_trees(&results).collect(),
         results: results.into(),
         next_index: 0,
-        position: WritePosition {
-            buffer_length: scope.transaction.buffer.len(),
-            page_row_position: scope.transaction.page_rows.get_position(),
-        },
+        position: scope.transaction.get_write_position(),
         // A fetch could not undo the calls for that row.
         can_omit_row: false,
         may_be_released: false,
@@ -144,17 +140,17 @@ pub async fn lock_next_row(
     Ok(true)
 }
 
-/// Fails if the transaction has written one of the next `row_count` rows of `pending_rows` since its clause locked it.
+/// Fails if the transaction has written one of the next `row_count` rows of `input` since its clause locked it.
 pub fn check_pending_locks(
     scope: &TransactionScope<'_>,
-    pending_rows: &PendingRows,
+    input: &CallInput,
     row_count: u64,
 ) -> Result<(), SqlError> {
-    let Some(locks) = &pending_rows.locks else {
+    let Some(locks) = &input.locks else {
         return Ok(());
     };
     let writes = (&scope.transaction.buffer, &scope.transaction.page_rows);
-    let results = (locks.results.iter().skip(pending_rows.position.next_index))
+    let results = (locks.results.iter().skip(input.position.next_index))
         .take(row_count.try_into().unwrap_or(usize::MAX));
     for row in results.flat_map(|it| &it.rows) {
         if (locks.position).has_later_write(writes, row.table, &row.key)? {

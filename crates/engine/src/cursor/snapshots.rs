@@ -6,7 +6,8 @@
 use tenure_protocol::SqlError;
 use tenure_transaction::ReadSet;
 
-use super::portal::{open_stream, run_in_query};
+use super::portal::run_in_query;
+use super::repetition::open_stream;
 use crate::connection::Progress;
 use crate::statement::scope::TransactionScope;
 use crate::statement::snapshots::try_advance_snapshot;
@@ -16,7 +17,7 @@ use crate::transaction::{PortalQuery, QueryDefinition, Stream};
 const MAX_CHECKED_SIZE: usize = 1 << 20;
 
 pub fn may_advance_portals(scope: &TransactionScope<'_>) -> bool {
-    (scope.transaction.portals.iter().flat_map(|it| &it.query)).all(|query| {
+    scope.transaction.iter_queries().all(|query| {
         !query.is_snapshot_fixed
             && !query.definition.is_private
             && query.definition.inputs.external_reads.is_empty()
@@ -28,7 +29,7 @@ pub async fn advance_with_portals(scope: &mut TransactionScope<'_>) -> Result<()
     let shared = scope.context.shared;
     let has_advanced = are_portals_current(scope).await? && try_advance_snapshot(scope);
     let snapshot = scope.get_snapshot();
-    for query in (scope.transaction.portals.iter_mut()).flat_map(|it| &mut it.query) {
+    for query in scope.transaction.iter_queries_mut() {
         query.is_snapshot_fixed = !has_advanced;
         if has_advanced {
             shared.close_stream(query.stream.take());
@@ -39,15 +40,14 @@ pub async fn advance_with_portals(scope: &mut TransactionScope<'_>) -> Result<()
 }
 
 async fn are_portals_current(scope: &mut TransactionScope<'_>) -> Result<bool, SqlError> {
-    let queries = scope.transaction.portals.iter().flat_map(|it| &it.query);
-    let mut copies = Vec::from_iter(queries.map(|query| PortalQuery {
-        definition: QueryDefinition {
+    let queries = scope.transaction.iter_queries();
+    let mut copies = Vec::from_iter(queries.map(|query| {
+        let definition = QueryDefinition {
             produced_row_count: 0,
+            row_checksum: None,
             ..query.definition.clone()
-        },
-        snapshot: query.snapshot.clone(),
-        stream: None,
-        is_snapshot_fixed: false,
+        };
+        PortalQuery::new(definition, query.snapshot.clone())
     }));
     // A wait for a second connection could exhaust the pool.
     scope.release_connection();

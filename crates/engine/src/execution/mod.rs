@@ -18,19 +18,23 @@ mod write;
 use std::rc::Rc;
 
 use tenure_protocol::SqlError;
-use tenure_protocol::statement::{Column, Execution, Output};
+use tenure_protocol::statement::{Column, Execution, Output, RowLimit};
 use tenure_sql::CommandTag;
 
 use self::command::assign_pragma;
 pub use self::command::run_command;
 pub use self::description::describe_statement;
 use crate::connection::{Connection, Plan};
-use crate::cursor::pending_rows::{
-    check_pending_plan, create_postponed_portal, encode_pending_rows, is_declaration,
-    must_postpone_start, prepare_fetch,
+use crate::cursor::calls::{check_pending_plan, prepare_fetch};
+use crate::cursor::declaration::{
+    declare_portal, encode_declared_values, is_declaration, must_postpone_start,
 };
-use crate::cursor::portal::get_max_row_count;
+use crate::cursor::portal::{check_settings_checksum, get_max_row_count};
 use crate::cursor::row_locks::check_pending_locks;
+use crate::cursor::table_changes::{
+    check_cursor_tables, check_later_commits, check_own_writes, has_newer_snapshot,
+    record_table_writes,
+};
 use crate::ddl::migration_wait::{find_pending_migration, run_pending_migration};
 use crate::ddl::outdated_definitions::{check_definitions, has_outdated_schema};
 use crate::foreign_keys::DeferredChecks;
@@ -48,7 +52,9 @@ use crate::statement::scope::TransactionScope;
 use crate::statement::sequences::find_sequence_restart;
 use crate::statement::table_locks::lock_tables;
 use crate::task::Placement;
-use crate::transaction::{AccessOptions, Portal, Restart};
+use crate::transaction::{
+    AccessOptions, Continuation, Portal, Restart, UnkeyedTempLock, WriteTarget,
+};
 
 /// One attempt of a statement.
 struct Attempt<'a> {
@@ -96,8 +102,8 @@ async fn run_attempt(
     if has_outdated_schema(scope) {
         Box::pin(check_definitions(scope, execution)).await?;
     }
-    let plan = match &attempts.pending_rows {
-        Some(rows) => Box::pin(prepare_fetch(scope, execution, rows)).await?,
+    let plan = match attempts.get_pending_calls() {
+        Some(calls) => Box::pin(prepare_fetch(scope, execution, calls)).await?,
         None if let Some(snapshot) = &attempts.declared_snapshot => {
             scope.transaction.snapshot = Some(snapshot.clone());
             let (types, settings) = (&execution.parameter_types, &execution.settings);
@@ -135,6 +141,71 @@ async fn run_plan(
     first_part_size: usize,
 ) -> Result<StartedStatement, AttemptFailure> {
     plan.check_execution(execution)?;
+    let Some(limit) = execution.row_limit else {
+        return dispatch_plan(scope, attempts, plan, execution, first_part_size).await;
+    };
+    Box::pin(run_cursor_plan(
+        scope,
+        attempts,
+        plan,
+        execution,
+        limit,
+        first_part_size,
+    ))
+    .await
+}
+
+/// Runs `plan` for the declaration or a fetch of the cursor of `limit`.
+async fn run_cursor_plan(
+    scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
+    plan: Rc<Plan>,
+    execution: &Execution,
+    limit: RowLimit,
+    first_part_size: usize,
+) -> Result<StartedStatement, AttemptFailure> {
+    match &attempts.continuation {
+        Some(Continuation::Values(values)) => {
+            check_settings_checksum(scope, values.settings_checksum)?;
+            return Ok(encode_declared_values(scope, (&plan, execution), values).await?);
+        }
+        Some(Continuation::Calls(calls)) => {
+            check_pending_plan(&plan, calls)?;
+            check_pending_locks(scope, &calls.input, get_max_row_count(Some(limit)))?;
+        }
+        Some(Continuation::Start(start)) => check_own_writes(scope, limit.cursor, start)?,
+        None => {}
+    }
+    let is_declaration = is_declaration(Some(limit), scope.later_steps);
+    let mut statement = match is_declaration && must_postpone_start(scope, &plan) {
+        true => StartedStatement {
+            description: (execution.result_types.is_none()).then(|| describe_plan(&plan, &[])),
+            portal: Ok(Portal::create_empty()),
+        },
+        false => dispatch_plan(scope, attempts, plan.clone(), execution, first_part_size).await?,
+    };
+    if let Ok(portal) = &mut statement.portal {
+        let table_names = &plan.translation.locks.unkeyed_temp_tables;
+        portal.unkeyed_temp_lock = (!table_names.is_empty() && plan.is_read_only).then(|| {
+            Box::new(UnkeyedTempLock {
+                table_names: table_names.clone(),
+                page_row_position: scope.transaction.page_rows.get_position(),
+            })
+        });
+        if is_declaration {
+            declare_portal(scope, &plan, portal);
+        }
+    }
+    Ok(statement)
+}
+
+async fn dispatch_plan(
+    scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
+    plan: Rc<Plan>,
+    execution: &Execution,
+    first_part_size: usize,
+) -> Result<StartedStatement, AttemptFailure> {
     let (attempt, translation) = (
         Attempt {
             attempts,
@@ -143,18 +214,7 @@ async fn run_plan(
         },
         &plan.translation,
     );
-    if let Some(rows) = &attempts.pending_rows {
-        check_pending_plan(&plan, rows)?;
-        check_pending_locks(scope, rows, get_max_row_count(execution.row_limit))?;
-        if rows.input_types.is_none() {
-            return Ok(Box::pin(encode_pending_rows(scope, (&plan, execution), rows)).await?);
-        }
-    }
-    let portal = if is_declaration(execution.row_limit, scope.later_steps)
-        && must_postpone_start(scope, &plan)
-    {
-        create_postponed_portal(scope, &plan)
-    } else if let Some(call) = translation.advisory_call {
+    let portal = if let Some(call) = translation.advisory_call {
         let description = attempt.describe_result(&plan.columns);
         let portal = Ok(Box::pin(run_advisory_call(scope, call, plan, execution)).await?);
         return Ok(StartedStatement {
@@ -196,7 +256,7 @@ async fn run_plan(
         move_connection(scope, version)?;
         if translation.is_definition && translation.statements.is_empty() {
             Portal::with_rows(Default::default(), Some(CommandTag::SKIPPED_ROW_COUNT))
-        } else if plan.is_streamable_query() && attempts.pending_rows.is_none() {
+        } else if plan.is_streamable_query() && attempts.get_pending_calls().is_none() {
             return attempt.start_query(scope, first_part_size).await;
         } else {
             return attempt.run_write(scope).await;
@@ -217,7 +277,7 @@ impl Attempt<'_> {
     async fn run<T>(
         &self,
         scope: &mut TransactionScope<'_>,
-        options: AccessOptions,
+        mut options: AccessOptions,
         function: impl FnOnce(&mut Connection, &mut DeferredChecks) -> Result<T, SqlError>,
     ) -> Result<T, AttemptFailure> {
         let (task, is_autocommit) = (&scope.context.task, scope.transaction.is_autocommit);
@@ -225,6 +285,17 @@ impl Attempt<'_> {
             && (!(is_autocommit && options.is_query) || self.plan.can_run_on_worker())
             && scope.transaction.page_writes.is_none()
             && !scope.get_connection().has_private_state();
+        let late_start =
+            (self.attempts.get_postponed_start()).filter(|start| has_newer_snapshot(scope, start));
+        // A query reads further rows at later fetches, and page writes record no reads.
+        let has_all_reads = !options.is_query && options.write_target != WriteTarget::Pages;
+        match late_start {
+            Some(_) if has_all_reads => {
+                (options.records_reads, options.omits_routine_reads) = (true, true)
+            }
+            Some(start) => check_later_commits(scope, start, None)?,
+            None => {}
+        }
         task.set_miss_deferral(defers_misses);
         let (result, mut access) = scope.run_with_access(None, options, function).await;
         task.set_miss_deferral(false);
@@ -233,6 +304,22 @@ impl Attempt<'_> {
             && task.placement.decision.get() == Placement::Worker
         {
             access.restart = Some(Restart::Repeat);
+        }
+        if let Some(start) = late_start.filter(|_| has_all_reads) {
+            let reads = std::mem::take(&mut access.reads);
+            if result.is_ok() {
+                check_later_commits(scope, start, Some(&reads))?;
+            }
+        }
+        if !options.is_query && !scope.transaction.portals.is_empty() && result.is_ok() {
+            if self.plan.translation.is_definition {
+                check_cursor_tables(scope, &access.written_trees)?;
+            }
+            record_table_writes(
+                scope,
+                self.attempts.checkpoint.buffer_length,
+                &access.written_trees,
+            );
         }
         self.apply_outcome(
             scope,

@@ -17,8 +17,8 @@ use crate::statement::read_locks::{can_lock_reads, read_ahead};
 use crate::statement::scope::TransactionScope;
 use crate::task::Placement;
 use crate::transaction::{
-    AccessOptions, AccessOutcome, LocalStream, Portal, PortalQuery, QueryDefinition, Restart,
-    Stream, TableReads, WriteTarget,
+    AccessOptions, AccessOutcome, CursorState, LocalStream, Portal, PortalQuery, QueryDefinition,
+    Restart, Stream, TableReads, WriteTarget, extend_row_checksum,
 };
 use crate::workers::PartOptions;
 
@@ -115,16 +115,15 @@ impl Attempt<'_> {
             }
             let is_private = scope.transaction.page_writes.is_some()
                 || scope.get_connection().has_private_state();
-            let query = portal
-                .query
-                .insert(self.create_portal_query(scope, row_count, is_private));
+            let mut query = self.create_portal_query(scope, row_count, &portal.rows, is_private);
             query.stream = paused_plan.map(|plan| {
                 let connection = scope.connection.take_if(|_| !is_private);
                 Stream::Local(LocalStream { plan, connection })
             });
-            append_locks(&mut portal.locks, query, locks.unwrap_or_default());
+            append_locks(&mut portal.locks, &query, locks.unwrap_or_default());
+            portal.state = CursorState::Streaming(query);
         } else if let Some(locks) = locks {
-            let query = self.create_portal_query(scope, row_count, false);
+            let query = self.create_portal_query(scope, row_count, &portal.rows, false);
             append_locks(&mut portal.locks, &query, locks);
         }
         Ok(StartedStatement {
@@ -169,11 +168,9 @@ impl Attempt<'_> {
         let output = self.apply_outcome(scope, outcome)?;
         let mut portal = Portal::with_rows(output.rows, None);
         if !output.is_done {
-            let query =
-                portal
-                    .query
-                    .insert(self.create_portal_query(scope, output.row_count, false));
+            let mut query = self.create_portal_query(scope, output.row_count, &portal.rows, false);
             query.stream = Some(Stream::Worker(stream));
+            portal.state = CursorState::Streaming(query);
         }
         Ok(StartedStatement {
             description: self.describe_result(&output.columns),
@@ -185,27 +182,24 @@ impl Attempt<'_> {
         &self,
         scope: &mut TransactionScope<'_>,
         produced_row_count: u64,
+        produced_rows: &[u8],
         is_private: bool,
     ) -> Box<PortalQuery> {
         let environment = &scope.context.task.environment;
         let mut inputs = environment.inputs.take();
         (inputs.clause_state.iter_mut()).for_each(|it| it.settle_rows());
-        Box::new(PortalQuery {
-            definition: QueryDefinition {
-                execution: self.execution.clone(),
-                state: environment.state.get(),
-                inputs,
-                buffer_length: scope.transaction.buffer.len(),
-                page_row_position: scope.transaction.page_rows.get_position(),
-                produced_row_count,
-                is_from_other_release: false,
-                run_time: Default::default(),
-                is_private,
-                is_declared: false,
-            },
-            snapshot: scope.get_snapshot(),
-            stream: None,
-            is_snapshot_fixed: false,
-        })
+        let definition = QueryDefinition {
+            execution: self.execution.clone(),
+            state: environment.state.get(),
+            inputs,
+            buffer_length: scope.transaction.buffer.len(),
+            page_row_position: scope.transaction.page_rows.get_position(),
+            produced_row_count,
+            row_checksum: Some(extend_row_checksum(0, produced_rows)),
+            run_time: Default::default(),
+            is_private,
+            is_declared: false,
+        };
+        PortalQuery::new(definition, scope.get_snapshot())
     }
 }

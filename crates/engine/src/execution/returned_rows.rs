@@ -8,7 +8,7 @@ use tenure_sql::ParameterSource;
 use tenure_sql::routines::{CallTiming, FetchedCalls};
 
 use crate::connection::{Plan, Progress, RunningPlan};
-use crate::cursor::pending_rows::RowSelection;
+use crate::cursor::calls::RowSelection;
 use crate::cursor::row_locks::write_locked_rows;
 use crate::foreign_keys::DeferredChecks;
 use crate::sqlite::{Handle, SystemEnvironment};
@@ -17,7 +17,7 @@ use crate::statement::nested::{NestedRunner, insert_copy_parts};
 use crate::statement::scope::RequestContext;
 use crate::statement::sequences::check_read_order;
 use crate::task::Task;
-use crate::transaction::{PendingRows, RowLocks, WriteTracker};
+use crate::transaction::{CallInput, CursorState, PendingCalls, RowLocks, WriteTracker};
 
 /// The result of a write.
 #[derive(Default)]
@@ -25,7 +25,7 @@ pub struct ReturnedRows {
     pub columns: Rc<[Column]>,
     pub rows: Vec<u8>,
     pub row_count: u64,
-    /// See [`WriteTracker::get_required_count`]. Only a query under a row limit has it.
+    /// See [`WriteTracker::finish`]. Only a query under a row limit has it.
     pub required_count: u64,
     /// Present if the query has read a setting for rows that PostgreSQL would compute at a later fetch.
     pub settings_checksum: Option<u32>,
@@ -33,9 +33,9 @@ pub struct ReturnedRows {
     pub is_row_change: bool,
     /// The write has stopped, because `rows` exceeds its limit.
     pub is_too_large: bool,
-    /// Present if the result may have more rows.
-    pub pending_rows: Option<Box<PendingRows>>,
-    /// Those that a cursor's first fetch has taken for each of its `pending_rows`, or else for each of `rows`.
+    /// Where the rows after `rows` come from.
+    pub state: CursorState,
+    /// The locks that a cursor's first fetch has taken for each row of the input of its calls, or else for each of `rows`.
     pub locks: Vec<RowLocks>,
 }
 
@@ -56,19 +56,24 @@ pub fn run_write(
     };
     let run_statement = |runner: &mut NestedRunner<'_>, plan: &Rc<Plan>| {
         let fetch = match selection {
-            RowSelection::Next(row_count, pending_rows) => Some((row_count, pending_rows.cloned())),
+            RowSelection::Next(row_count, pending_calls) => Some((row_count, pending_calls)),
             RowSelection::Input => Some((0, None)),
             _ => None,
         };
-        if let Some((row_count, pending_rows)) = fetch {
-            let input = match pending_rows {
+        if let Some((row_count, pending_calls)) = fetch {
+            let input = match pending_calls {
                 None => read_input(runner, task, plan, execution)?,
-                Some(rows) => Some((rows, Vec::new())),
+                Some(calls) => Some((calls.input.clone(), Vec::new())),
             };
-            if let Some((rows, locks)) = input {
-                let mut returned =
-                    run_fetch(runner, task, (plan, execution), rows, (max_size, row_count))?;
-                if returned.pending_rows.is_some() {
+            if let Some((input, locks)) = input {
+                let mut returned = run_fetch(
+                    runner,
+                    task,
+                    (plan, execution),
+                    (input, pending_calls),
+                    (max_size, row_count),
+                )?;
+                if !returned.state.is_complete() {
                     returned.locks = locks;
                 }
                 return Ok(returned);
@@ -125,7 +130,7 @@ fn read_input(
     task: &Task,
     plan: &Plan,
     execution: &Execution,
-) -> Result<Option<(PendingRows, Vec<RowLocks>)>, SqlError> {
+) -> Result<Option<(CallInput, Vec<RowLocks>)>, SqlError> {
     let calls = (plan.translation.fetched_calls.as_ref()).expect("the selection needs them");
     let max_size = match calls.is_projection {
         true => usize::MAX,
@@ -133,30 +138,35 @@ fn read_input(
     };
     let input_plan = runner.connection.prepare_input_plan(plan, calls)?;
     let (rows, locks) = runner.read_input_rows(&input_plan, execution, max_size)?;
-    let pending_rows = (rows.get_size() <= max_size).then(|| PendingRows {
-        has_locks: !plan.translation.locks.clauses.is_empty(),
-        input_checksum: find_settings_checksum(task),
+    let input = (rows.get_size() <= max_size).then(|| CallInput {
         position: calls.get_initial_position(&rows),
-        ..PendingRows::new(rows, Some(calls.input_types[..].into()))
+        rows: rows.into(),
+        types: calls.input_types[..].into(),
+        settings_checksum: find_settings_checksum(task),
+        has_locks: !plan.translation.locks.clauses.is_empty(),
+        locks: None,
+        has_locked_reads: false,
     });
-    Ok(pending_rows.map(|it| (it, locks)))
+    Ok(input.map(|it| (it, locks)))
 }
 
-/// Makes the calls of `plan` for `pending_rows`, until they have produced `max_row_count` rows.
+/// Makes the calls of `plan` for `call_input`, until they have produced `max_row_count` rows. `previous` is the state after
+/// the last fetch.
 fn run_fetch(
     runner: &mut NestedRunner<'_>,
     task: &Task,
     (plan, execution): (&Rc<Plan>, &Execution),
-    mut pending_rows: PendingRows,
+    (mut call_input, previous): (CallInput, Option<&PendingCalls>),
     (max_size, max_row_count): (usize, u64),
 ) -> Result<ReturnedRows, SqlError> {
     let calls = (plan.translation.fetched_calls.as_ref()).expect("the selection needs them");
-    let schema_lsn = runner.connection.view.get_schema_lsn();
-    if !(pending_rows.translation.as_ref()).is_some_and(|it| Rc::ptr_eq(&it.0, &plan.translation)) {
-        pending_rows.translation = Some((plan.translation.clone(), schema_lsn));
-    }
+    let schema_lsn = (previous.filter(|it| Rc::ptr_eq(&it.translation, &plan.translation)))
+        .map_or_else(
+            || runner.connection.view.get_schema_lsn(),
+            |it| it.schema_lsn,
+        );
     let (handle, mut execution) = (runner.connection.handle.clone(), execution.clone());
-    let (input, position) = (&pending_rows.rows, &mut pending_rows.position);
+    let (input, position) = (&call_input.rows, &mut call_input.position);
     let (context, mut returned) = (runner.context, ReturnedRows::default());
     let output_plan = runner.connection.prepare_output_plan(plan, calls)?;
     let has_more = loop {
@@ -187,12 +197,17 @@ fn run_fetch(
             break has_more;
         }
     };
-    pending_rows.execution = Some(execution);
-    pending_rows.settings_checksum = task.environment.state.get().settings_checksum;
-    Ok(ReturnedRows {
-        pending_rows: has_more.then(|| pending_rows.into()),
-        ..returned
-    })
+    if has_more {
+        returned.state = CursorState::Calling(Box::new(PendingCalls {
+            input: call_input,
+            translation: plan.translation.clone(),
+            schema_lsn,
+            execution,
+            settings_checksum: task.environment.state.get().settings_checksum,
+            has_new_settings: previous.is_some_and(|it| it.has_new_settings),
+        }));
+    }
+    Ok(returned)
 }
 
 fn run_plan(
@@ -206,6 +221,10 @@ fn run_plan(
         RowSelection::All => (u64::MAX, None),
         RowSelection::First(row_count) => (row_count, None),
         _ => (u64::MAX, Some(WriteTracker::start())),
+    };
+    let requested_count = match selection {
+        RowSelection::Ahead(row_count) | RowSelection::Next(row_count, _) => row_count,
+        _ => u64::MAX,
     };
     let (task, mut locks) = (&*context.task, Vec::new());
     let has_clause = !plan.translation.locks.clauses.is_empty();
@@ -233,6 +252,8 @@ fn run_plan(
             }
             (_, Some(tracker)) => loop {
                 let row_number = row_count + 1;
+                task.environment.nested.borrow_mut().is_ahead_of_fetch =
+                    row_number > requested_count;
                 let output = (&mut rows, has_clause.then_some(&mut locks));
                 let progress = write_locked_rows(
                     context,
@@ -242,6 +263,7 @@ fn run_plan(
                     &mut row_count,
                     row_number,
                 );
+                task.environment.nested.borrow_mut().is_ahead_of_fetch = false;
                 tracker.record_step(row_number);
                 if row_count < row_number {
                     break progress;
@@ -257,10 +279,13 @@ fn run_plan(
             row_count,
             settings_checksum: find_settings_checksum(task)
                 .filter(|_| tracker.is_some() && timing != CallTiming::FirstRow),
-            required_count: tracker.map_or(0, |it| it.get_required_count(timing, row_count)),
+            required_count: tracker.map_or(0, |it| it.finish(timing, row_count, requested_count)),
             is_row_change: plan.is_row_change(),
             is_too_large: progress? == Progress::Paused && row_count < max_row_count,
-            pending_rows: (row_count == max_row_count).then(Box::default),
+            state: match row_count == max_row_count {
+                true => CursorState::Truncated,
+                false => CursorState::Complete,
+            },
             locks,
         })
     })

@@ -1,6 +1,5 @@
 //! Runs a statement that may write to its end, in one statement of SQLite's transaction.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use tenure_pages::Snapshot;
@@ -8,15 +7,15 @@ use tenure_protocol::statement::Execution;
 use tenure_protocol::{IsolationLevel, Lsn, SqlError};
 use tenure_runtime::task::create_stop_error;
 use tenure_sql::ParameterSource;
-use tenure_transaction::{LockRequest, TreeId};
+use tenure_transaction::LockRequest;
 
 use super::Attempt;
 use super::returned_rows::{ReturnedRows, run_write};
 use crate::connection::{Connection, Plan};
-use crate::cursor::pending_rows::{RowSelection, lock_input_reads};
+use crate::cursor::calls::{RowSelection, lock_input_reads};
 use crate::cursor::portal::{create_row_limit_error, finish_private_queries, get_max_row_count};
 use crate::cursor::row_locks::create_held_locks;
-use crate::cursor::temp_rows::{TempWriteTracker, list_cursor_tables};
+use crate::cursor::temp_rows::{TempWriteTracker, WatchedTables};
 use crate::foreign_keys::DeferredChecks;
 use crate::sqlite::ConflictAction;
 use crate::statement::attempts::AttemptFailure;
@@ -28,7 +27,9 @@ use crate::statement::scope::{RequestContext, TransactionScope};
 use crate::statement::sequences::{Redefinition, enable_sequences};
 use crate::statement::table_locks::lock_changed_tables;
 use crate::task::Task;
-use crate::transaction::{AccessOptions, PageChanges, PageRowLog, Portal, Restart, WriteTarget};
+use crate::transaction::{
+    AccessOptions, PageChanges, PageRowLog, PendingCalls, Portal, Restart, WriteTarget,
+};
 
 /// What a write's coroutine needs of its transaction, which it cannot borrow.
 struct WriteJob<'a> {
@@ -44,7 +45,7 @@ struct WriteJob<'a> {
     /// Present if it writes pages, and is no plain row change.
     page_changes: Option<PageChanges>,
     /// The temp tables whose changed rows a cursor must know.
-    cursor_tables: BTreeSet<TreeId>,
+    cursor_tables: WatchedTables,
 }
 
 /// What a write leaves beside its result, also if it fails.
@@ -194,8 +195,8 @@ impl Attempt<'_> {
         {
             (scope.transaction.deferred_checks.copy_parts).truncate_parts(0);
         }
-        if let Some(rows) = &self.attempts.pending_rows {
-            lock_input_reads(scope, self.execution, rows);
+        if let Some(calls) = self.attempts.get_pending_calls() {
+            lock_input_reads(scope, self.execution, calls);
         }
         Ok(StartedStatement {
             description: (result.as_ref().ok()).and_then(|it| self.describe_result(&it.columns)),
@@ -241,7 +242,7 @@ impl Attempt<'_> {
             context.task.progress.is_vacuum.set(true);
             context.task.context.row_trackers.record_rewrite(None);
         }
-        let pending_rows = self.attempts.pending_rows.as_deref();
+        let pending_calls = self.attempts.get_pending_calls();
         WriteJob {
             context,
             plan,
@@ -249,12 +250,12 @@ impl Attempt<'_> {
             is_autocommit: scope.transaction.is_autocommit,
             write_target: options.write_target,
             permission: WritePermission::for_plan(scope, plan),
-            selection: RowSelection::for_plan(scope, (plan, self.execution), pending_rows),
+            selection: RowSelection::for_plan(scope, (plan, self.execution), pending_calls),
             max_size: scope.get_free_row_size(),
             page_changes: (scope.transaction.page_writes.as_ref())
                 .filter(|_| !plan.is_row_change())
                 .map(|it| it.changes.clone()),
-            cursor_tables: list_cursor_tables(&scope.transaction.portals),
+            cursor_tables: WatchedTables::new(&scope.transaction.portals),
         }
     }
 
@@ -270,10 +271,10 @@ impl Attempt<'_> {
             (scope.transaction.unfetched_writes).add_cursor(limit.cursor, unfetched_count);
         }
         let mut locks = create_held_locks(scope, returned.locks);
-        if let Some(rows) = &mut returned.pending_rows {
-            rows.has_locked_reads = context.has_started_locking();
+        if let Some(PendingCalls { input, .. }) = returned.state.get_calls_mut() {
+            input.has_locked_reads = context.has_started_locking();
             if locks.is_some() {
-                rows.locks = locks.take();
+                input.locks = locks.take();
             }
         }
         let change_count =
@@ -281,7 +282,7 @@ impl Attempt<'_> {
         Portal {
             has_written_ahead: unfetched_count > 0,
             settings_checksum: returned.settings_checksum,
-            pending_rows: returned.pending_rows,
+            state: returned.state,
             locks,
             ..Portal::with_rows(context.reserve_rows(returned.rows), change_count)
         }

@@ -61,7 +61,7 @@ impl Transaction {
     }
 
     fn get_transfer_readiness(&self) -> TransferReadiness {
-        let queries = self.portals.iter().flat_map(|portal| &portal.query);
+        let queries = self.iter_queries();
         let reopen_time = queries.clone().map(|query| query.definition.run_time).sum();
         let query_size: usize = queries.map(|query| query.get_size()).sum();
         let unstaged_size = self.deferred_checks.get_size()
@@ -84,7 +84,8 @@ impl Transaction {
             needs_recent_commits: !self.is_read_only
                 && self.isolation != IsolationLevel::ReadCommitted,
             is_tied_to_connection: !self.portals.is_empty(),
-            has_started_cursor: (self.portals.iter().flat_map(|portal| &portal.query))
+            has_started_cursor: self
+                .iter_queries()
                 .any(|query| query.definition.produced_row_count > 0),
         }
     }

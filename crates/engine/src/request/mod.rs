@@ -3,7 +3,7 @@
 //! - `worker_batch`, `batch` and `commit_batch` run the short requests of several sessions together.
 //! - `commit_queue` commits the buffers that wait for the write lock together, and `queued_batch` adds many at once.
 //! - `running` takes a session out of the table, and runs the steps of its request in order.
-//! - `step` runs one step, in the session's transaction or in one of its own.
+//! - `step` runs one step, in the session's transaction or in one of its own. `statement` is one that executes or fetches.
 //! - `commit` and `savepoint` end a transaction or a part of it, and `notifications` applies its `NOTIFY`s.
 //! - `reordering` commits a transaction before one whose row it has missed through `SKIP LOCKED`.
 
@@ -16,6 +16,7 @@ mod queued_batch;
 pub mod reordering;
 mod running;
 mod savepoint;
+mod statement;
 mod step;
 mod worker_batch;
 

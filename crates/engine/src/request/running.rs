@@ -392,8 +392,13 @@ impl<'a> RunningRequest<'a> {
             .transaction
             .iter_mut()
             .flat_map(|it| &mut it.portals);
-        let connections =
-            portals.flat_map(|it| it.query.as_mut()?.stream.as_mut()?.get_own_connection());
+        let connections = portals.flat_map(|it| {
+            it.state
+                .get_query_mut()?
+                .stream
+                .as_mut()?
+                .get_own_connection()
+        });
         connections
             .chain(&mut self.session.connection)
             .for_each(|it| it.release_pool_slot());

@@ -101,6 +101,11 @@ impl ChangedRows {
         (old_keys.map(|(_, _, key)| Some(key))).chain(self.clear_number.map(|_| None))
     }
 
+    /// Also counts inserts, if all changes have a number.
+    pub fn has_any_change(&self) -> bool {
+        self.clear_number.is_some() || !self.undo_log.is_empty()
+    }
+
     pub fn has_new_row(&self, key: &RowKey) -> bool {
         self.has_key(true, key)
     }

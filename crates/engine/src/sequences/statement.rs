@@ -368,6 +368,17 @@ impl StatementSequences {
         current.use_count
     }
 
+    /// Leaves `currval` undefined for each sequence from which the attempt has taken a value.
+    pub fn forget_current_values(&mut self, sequences: &mut Sequences) {
+        for sequence_use in self.uses.iter_mut() {
+            if sequence_use.current_value.take().is_some()
+                && let Some(current) = sequences.current_values.get_mut(&self.session)
+            {
+                current.values.remove(&sequence_use.id);
+            }
+        }
+    }
+
     fn get_use(&mut self, row: SequenceRow<'_>, counter: &Counter) -> &mut SequenceUse {
         let id = row.get_id(counter);
         let index = self

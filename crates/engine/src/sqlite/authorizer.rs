@@ -76,6 +76,8 @@ pub struct TableUse {
     pub nested_names: BTreeSet<String>,
     /// The stored names of the tables into which it or its triggers insert, and whether each is a temp table.
     pub inserted_tables: BTreeSet<(bool, String)>,
+    /// The names of the temp tables that it reads, and of any table of which it uses no column.
+    pub read_temp_tables: BTreeSet<String>,
 }
 
 #[derive(Default)]
@@ -111,6 +113,8 @@ impl Authorizer {
                 .extend(trigger_or_view.map(String::from));
             if action == ffi::SQLITE_INSERT {
                 (table_use.inserted_tables).insert((schema == Some("temp"), first.to_owned()));
+            } else if action == ffi::SQLITE_READ && matches!(schema, None | Some("temp")) {
+                table_use.read_temp_tables.insert(first.to_owned());
             }
         }
         let is_listed = |names: &[&str]| names.iter().any(|name| name.eq_ignore_ascii_case(second));

@@ -153,14 +153,6 @@ impl Handle {
         .map_err(convert_error)
     }
 
-    /// Returns the details of `EXPLAIN QUERY PLAN` for `sql`, whose parameters stay unbound.
-    pub fn list_plan_steps(&self, sql: &str) -> Result<Vec<String>, SqlError> {
-        self.run_trusted(|connection| {
-            let mut statement = connection.prepare(&format!("EXPLAIN QUERY PLAN {sql}"))?;
-            statement.raw_query().mapped(|row| row.get(3)).collect()
-        })
-    }
-
     pub fn execute_trusted(&self, sql: &str) -> Result<(), SqlError> {
         self.run_trusted(|connection| connection.execute_batch(sql))
     }

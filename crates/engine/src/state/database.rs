@@ -51,8 +51,6 @@ pub struct DatabaseState {
     pub has_failed_exact_marks: Cell<bool>,
     /// The last record in which this writer has stored the mark of a sequence.
     pub last_mark_lsn: Cell<Lsn>,
-    /// Its transactions come from a writer of another release.
-    pub has_other_predecessor: Cell<bool>,
     pub notifications: RefCell<NotificationQueue>,
     notification_reservation: Cell<Option<Reservation>>,
     last_state_sequence: Cell<u64>,
@@ -69,7 +67,6 @@ impl DatabaseState {
             config,
             sessions: RefCell::default(),
             paused_transactions: RefCell::default(),
-            has_other_predecessor: Cell::new(false),
             last_mark_lsn: Cell::new(store.get_head().lsn),
             pool: ConnectionPool::new(store.clone(), config.limits),
             store,
@@ -154,8 +151,13 @@ impl DatabaseState {
         }
     }
 
-    pub fn close_portal(&self, portal: Portal) {
-        self.close_stream(portal.query.and_then(|query| query.stream));
+    pub fn close_portal(&self, mut portal: Portal) {
+        self.close_stream(
+            portal
+                .state
+                .get_query_mut()
+                .and_then(|query| query.stream.take()),
+        );
     }
 
     /// Follows the commit of `changes` on the version `base`, and precedes the release of the locks of `session`.

@@ -20,7 +20,9 @@ use super::sequences::undo_sequence_use;
 use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::cursor::snapshots::advance_with_portals;
 use crate::ddl::index_change::{IndexPreparation, IndexTarget};
-use crate::transaction::{Checkpoint, PendingRows, Restart, TableReads};
+use crate::transaction::{
+    Checkpoint, Continuation, PendingCalls, PostponedStart, Restart, TableReads,
+};
 
 /// A statement waits for any further page on its connection, so a scan does not keep starting again.
 const MAX_DEFERRED_MISS_COUNT: usize = 4;
@@ -62,7 +64,7 @@ pub struct Attempts {
     pub is_constraint_check: bool,
     pub index_preparation: IndexPreparation,
     /// Present if the statement continues a portal.
-    pub pending_rows: Option<Box<PendingRows>>,
+    pub continuation: Option<Continuation>,
     /// Replaces the head until an attempt has to restart for more than a page.
     pub declared_snapshot: Option<Rc<Snapshot>>,
 }
@@ -82,8 +84,19 @@ impl Attempts {
             conflict_count: 0,
             is_constraint_check: false,
             index_preparation: IndexPreparation::default(),
-            pending_rows: None,
+            continuation: None,
             declared_snapshot: None,
+        }
+    }
+
+    pub fn get_pending_calls(&self) -> Option<&PendingCalls> {
+        self.continuation.as_ref()?.get_calls()
+    }
+
+    pub fn get_postponed_start(&self) -> Option<&PostponedStart> {
+        match &self.continuation {
+            Some(Continuation::Start(start)) => Some(start),
+            _ => None,
         }
     }
 

@@ -204,12 +204,7 @@ impl TransactionScope<'_> {
             connection.view.open_transaction_snapshot(snapshot, false);
             return Ok(connection);
         }
-        for other in self
-            .transaction
-            .portals
-            .iter_mut()
-            .flat_map(|it| &mut it.query)
-        {
+        for other in self.transaction.iter_queries_mut() {
             if other.definition.is_private
                 && other.snapshot.get_version().content_lsn != version.content_lsn
             {
@@ -233,7 +228,7 @@ impl TransactionScope<'_> {
         match (self.connection.take_if(is_shareable), &*self.connection) {
             (Some(connection), _) => {
                 // No statement may be running on a connection of the pool.
-                let queries = (self.transaction.portals.iter_mut()).flat_map(|it| &mut it.query);
+                let queries = self.transaction.iter_queries_mut();
                 (queries.filter(|it| it.definition.is_private))
                     .for_each(|it| self.context.shared.close_stream(it.stream.take()));
                 self.context.shared.return_connection(connection)
@@ -301,6 +296,7 @@ impl TransactionScope<'_> {
                 && transaction.page_writes.is_none(),
             records_check_reads: transaction.is_serializable()
                 && (!transaction.savepoints.is_empty() || transaction.skipping_scans.is_some()),
+            omits_routine_reads: false,
             records_catalog_use: true,
             is_query,
             can_restart: true,

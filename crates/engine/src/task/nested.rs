@@ -3,6 +3,8 @@
 use tenure_protocol::statement::{NoticeLevel, Output};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::AdvisoryCall;
+use tenure_sql::routines::create_unsupported_error;
+use tenure_transaction::TreeId;
 
 /// No notice leaves before the statement's last attempt.
 const MAX_NOTICES_SIZE: usize = 4 << 20;
@@ -21,6 +23,16 @@ pub struct NestedRecord {
     pub required_lsn: Lsn,
     /// An earlier attempt has advanced to a snapshot at which it could not go on.
     pub keeps_snapshot: bool,
+    /// The client's query is computing a row that no fetch has requested.
+    pub is_ahead_of_fetch: bool,
+    /// Counts the calls of `nextval`.
+    pub next_value_count: u64,
+    /// Counts the calls of `setval`.
+    pub assignment_count: u64,
+    /// How many statements of volatile routines are running.
+    pub volatile_depth: usize,
+    /// Present while the statements of routines are recorded: the trees of each, or `None` if some are unknown.
+    pub routine_trees: Option<Vec<Option<Vec<TreeId>>>>,
     /// A routine changes the schema, after which the query that calls it could open no table.
     pub reads_input_first: bool,
     /// A routine assigns OIDs. Skipping the unused ones expires all running statements, so that precedes the outermost.
@@ -45,6 +57,18 @@ impl NestedRecord {
                 SqlError::new(SqlState::WARNING, message),
             )));
         }
+    }
+
+    /// Precedes a call of `setval`, which no rollback undoes.
+    pub fn record_assignment(&mut self) -> Result<(), SqlError> {
+        if self.is_ahead_of_fetch {
+            return Err(create_unsupported_error(
+                "calling setval for rows that a cursor computes ahead of their fetch",
+                "Fetch all its rows at once, or move the call to the select list.",
+            ));
+        }
+        self.assignment_count += 1;
+        Ok(())
     }
 
     pub fn count_notices(&self) -> usize {

@@ -81,6 +81,8 @@ pub struct AccessOptions {
     /// The transaction has a locking cursor.
     pub records_page_rows: bool,
     pub records_reads: bool,
+    /// The reads of volatile routines, which have snapshots of their own, are not recorded.
+    pub omits_routine_reads: bool,
     /// Whether to fill [`AccessOutcome::read_tables`].
     pub records_tables: bool,
     /// Whether to fill [`AccessOutcome::check_reads`].
@@ -555,8 +557,15 @@ impl<'a> StatementAccess<'a> {
         match (self.options.can_restart, self.options.isolation) {
             (false, IsolationLevel::ReadCommitted) if row.can_recheck => Ok(ClauseOutcome::Changed),
             // The row was locked at some time during the query.
-            (false, IsolationLevel::ReadCommitted | IsolationLevel::Serializable)
+            (false, IsolationLevel::ReadCommitted)
                 if row.lock.wait_policy == WaitPolicy::SkipLocked =>
+            {
+                Ok(ClauseOutcome::Skipped)
+            }
+            // An updated row may be unlocked and still match.
+            (false, IsolationLevel::Serializable)
+                if row.lock.wait_policy == WaitPolicy::SkipLocked
+                    && self.locate_row(&row.tree, key) == RowLocation::Deleted =>
             {
                 Ok(ClauseOutcome::Skipped)
             }
@@ -636,7 +645,11 @@ impl TreeAccess for StatementAccess<'_> {
         }
         let is_schema_read =
             read.tree == SCHEMA_TREE || self.task.environment.is_loading_catalog.get();
-        if !self.options.records_reads || is_schema_read && !self.options.is_query {
+        if !self.options.records_reads
+            || is_schema_read && !self.options.is_query
+            || self.options.omits_routine_reads
+                && self.task.environment.nested.borrow().volatile_depth > 0
+        {
             return;
         } else if self.options.is_query || read.range.get_prefix().is_none() {
             return self.outcome.borrow_mut().reads.add_read(read);

@@ -37,8 +37,9 @@ pub use self::page_removals::PageRemovals;
 pub use self::page_row_log::PageRowLog;
 pub use self::page_writes::{PageChanges, PageWrites, compute_view_lock_id};
 pub use self::portal::{
-    BufferedLocks, LocalStream, PendingRows, Portal, PortalQuery, QueryDefinition, RowLocks,
-    RowOrigin, Stream,
+    BufferedLocks, CallInput, Continuation, CursorState, CursorTables, DeclaredValues, LocalStream,
+    PendingCalls, Portal, PortalQuery, PostponedStart, QueryDefinition, RowLocks, RowOrigin,
+    Stream, UnkeyedTempLock, extend_row_checksum,
 };
 pub use self::savepoint::Savepoint;
 pub use self::statement_scans::StatementScans;
@@ -46,6 +47,7 @@ pub use self::table_reads::TableReads;
 pub use self::unfetched_writes::{UnfetchedWrites, WriteTracker};
 use crate::foreign_keys::DeferredChecks;
 use crate::locks::{Locks, RecordingGuard};
+use crate::sqlite::WritePosition;
 
 /// What a serializable transaction keeps from its first query with `SKIP LOCKED` on.
 pub struct SkippingState {
@@ -195,7 +197,26 @@ impl Transaction {
 
     /// Returns whether a portal has yet to read rows from its snapshot.
     pub fn has_unfinished_query(&self) -> bool {
-        self.portals.iter().any(|portal| portal.query.is_some())
+        self.iter_queries().next().is_some()
+    }
+
+    /// Iterates over the queries that have yet to read rows from their snapshots.
+    pub fn iter_queries(&self) -> impl Iterator<Item = &PortalQuery> + Clone {
+        self.portals.iter().filter_map(|it| it.state.get_query())
+    }
+
+    pub fn iter_queries_mut(&mut self) -> impl Iterator<Item = &mut PortalQuery> {
+        self.portals
+            .iter_mut()
+            .filter_map(|it| it.state.get_query_mut())
+    }
+
+    /// Returns the writes that a query which starts now sees.
+    pub fn get_write_position(&self) -> WritePosition {
+        WritePosition {
+            buffer_length: self.buffer.len(),
+            page_row_position: self.page_rows.get_position(),
+        }
     }
 
     /// Returns whether a portal depends on state that no handoff transfers.
@@ -203,19 +224,7 @@ impl Transaction {
         let has_unfetched_writes = !self.unfetched_writes.is_empty()
             || (self.savepoints.iter()).any(|it| !it.checkpoint.unfetched_writes.is_empty());
         has_unfetched_writes
-            || self.portals.iter().any(|portal| {
-                let has_page_rows = |query: &PortalQuery| {
-                    query.locks_rows()
-                        && query.definition.page_row_position < self.page_rows.get_position()
-                };
-                portal.query.as_deref().is_some_and(|it| {
-                    has_page_rows(it)
-                        || it.has_external_reads()
-                        || it.definition.is_from_other_release
-                }) || portal.pending_rows.is_some()
-                    || !portal.rows.is_empty()
-                        && (portal.locks.is_some() || portal.origin != RowOrigin::Permanent)
-            })
+            || (self.portals.iter()).any(|it| it.is_immovable(self.page_rows.get_position()))
     }
 
     pub fn remove_portal(&mut self, id: CursorId) -> Option<Portal> {
@@ -240,7 +249,7 @@ impl Transaction {
 
     /// Estimates the bytes that it has allocated. Locks, deferred checks and rows count by themselves.
     pub fn get_size(&self) -> usize {
-        let queries = self.portals.iter().flat_map(|portal| &portal.query);
+        let queries = self.iter_queries();
         let locks = self.portals.iter().flat_map(Portal::iter_locks);
         self.buffer.get_size()
             + self.read_set.get_size()

@@ -9,23 +9,24 @@ use serde::{Deserialize, Serialize};
 use tenure_pages::Snapshot;
 use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
+use tenure_protocol::version::FieldSince;
 use tenure_sql::routines::{InputPosition, RowSet};
 use tenure_sql::{Translation, Type};
 use tenure_transaction::TreeId;
 
 use crate::connection::{Connection, RunningPlan};
 use crate::row_state::clause_state::{LockedRow, TempRow};
-use crate::sqlite::WritePosition;
+use crate::sqlite::{TableUse, WritePosition};
 use crate::task::StepInputs;
 use crate::workers::WorkerQuery;
 
 pub struct Portal {
     pub id: CursorId,
-    /// Whole `DataRow` messages, which precede those of `query`.
+    /// Whole `DataRow` messages, which precede those of `state`.
     pub rows: Bytes,
     /// What a write reports instead of the number of rows returned.
     pub change_count: Option<u64>,
-    pub query: Option<Box<PortalQuery>>,
+    pub state: CursorState,
     /// The checksum of the settings of the query's first request, once the query has read a setting.
     pub settings_checksum: Option<u32>,
     /// Present if a locking clause has produced `rows`, or the values of a declared query, ahead of their fetch.
@@ -33,47 +34,170 @@ pub struct Portal {
     pub origin: RowOrigin,
     /// Its query has written for rows after those of its first fetch, which count in [`super::UnfetchedWrites`].
     pub has_written_ahead: bool,
-    /// These follow `rows`.
-    pub pending_rows: Option<Box<PendingRows>>,
+    /// The `CloseCursor` that completes its declaration has yet to arrive.
+    pub awaits_declaring_close: bool,
+    /// Present for a cursor from `DECLARE`, until it moves to another writer.
+    pub tables: Option<Rc<CursorTables>>,
+    pub unkeyed_temp_lock: Option<Box<UnkeyedTempLock>>,
 }
 
-/// Values that a query has read from its tables, and that have yet to become rows of its result.
-#[derive(Clone, Default)]
-pub struct PendingRows {
+/// A locking clause that cannot tell which rows of its temp tables it has yet to return.
+#[derive(Clone)]
+pub struct UnkeyedTempLock {
+    pub table_names: Vec<String>,
+    /// The length of the transaction's log of page rows when its query started.
+    pub page_row_position: usize,
+}
+
+/// Where the rows after [`Portal::rows`] come from.
+///
+/// A `DECLARE` leaves one of the two declared states, since only the first fetch has the formats of the result. That
+/// fetch sends the execution again, and leads to one of the first four.
+#[derive(Default)]
+pub enum CursorState {
+    /// There are none.
+    #[default]
+    Complete,
+    /// An autocommit statement has stopped at its row limit, so no fetch can follow.
+    Truncated,
+    /// Each fetch advances the query.
+    Streaming(Box<PortalQuery>),
+    /// Each fetch makes the calls of the select list for rows that have been read.
+    Calling(Box<PendingCalls>),
+    /// The query has produced no row, and can start at its own snapshot at any time.
+    DeclaredQuery(Box<PortalQuery>),
+    /// The first fetch runs as a statement of its own.
+    Declared(Continuation),
+}
+
+/// What a statement gets from the cursor that it continues.
+#[derive(Clone)]
+pub enum Continuation {
+    Start(Box<PostponedStart>),
+    Values(Box<DeclaredValues>),
+    Calls(Box<PendingCalls>),
+}
+
+/// A declared query that starts at its first fetch, because starting it has effects.
+#[derive(Clone)]
+pub struct PostponedStart {
+    /// Present if a later snapshot could give the query other rows: the snapshot at its `DECLARE`.
+    pub snapshot: Option<Rc<Snapshot>>,
+    /// The transaction's writes at its `DECLARE`.
+    pub position: WritePosition,
+    /// `None` if they are unknown.
+    pub tables: Option<Rc<CursorTables>>,
+}
+
+/// The result of a declared query that a write has made run to its end. It has yet to be encoded.
+#[derive(Clone)]
+pub struct DeclaredValues {
     pub rows: Rc<RowSet>,
+    /// Present if the query has read a setting: the checksum of the settings at that time.
+    pub settings_checksum: Option<u32>,
+}
+
+/// The values that a query has read from its tables for the calls of its select list.
+#[derive(Clone)]
+pub struct CallInput {
+    pub rows: Rc<RowSet>,
+    pub types: Rc<[Type]>,
     pub position: InputPosition,
-    /// Present if `rows` are the input of the statement's calls, and not its result.
-    pub input_types: Option<Rc<[Type]>>,
-    /// Present with `input_types`: the translation of those calls, and the `schema_lsn` at which it was made.
-    pub translation: Option<(Rc<Translation>, Lsn)>,
+    /// Present if the query has read a setting for `rows`: the checksum of the settings at that time.
+    pub settings_checksum: Option<u32>,
+    /// A locking clause has produced `rows`.
+    pub has_locks: bool,
+    /// One result for each of `rows`, if that clause is the client's.
+    pub locks: Option<BufferedLocks>,
     /// The transaction had started locking by the last fetch, so the reads of `rows` need no further locks.
     pub has_locked_reads: bool,
+}
+
+/// A query that has read its tables, and has yet to make calls.
+#[derive(Clone)]
+pub struct PendingCalls {
+    pub input: CallInput,
+    pub translation: Rc<Translation>,
+    /// The version of the schema at which `translation` was made.
+    pub schema_lsn: Lsn,
     /// The execution of the first fetch, with the settings of the last.
-    pub execution: Option<Execution>,
+    pub execution: Execution,
     /// The checksum of the settings of `execution`.
     pub settings_checksum: u32,
     /// They differ from those of `translation`, which may have another `search_path`.
     pub has_new_settings: bool,
-    /// Present if the query has read a setting for `rows`: the checksum at that time.
-    pub input_checksum: Option<u32>,
-    /// A locking clause has produced `rows`.
-    pub has_locks: bool,
-    /// One result for each of `rows`, if they are the input of a client's cursor with such a clause.
-    pub locks: Option<BufferedLocks>,
-    /// Present if the query has not even started: the snapshot and the length of the buffer at its `DECLARE`.
-    pub postponed_start: Option<(Rc<Snapshot>, usize)>,
-    /// The first fetch sends its execution again.
-    pub is_declared: bool,
-    pub precedes_declaring_close: bool,
 }
 
-impl PendingRows {
-    pub fn new(rows: RowSet, input_types: Option<Rc<[Type]>>) -> Self {
-        Self {
-            rows: rows.into(),
-            input_types,
-            ..Self::default()
+/// The tables of a declared query.
+pub struct CursorTables {
+    /// The trees of the main database that its own statement opens. `None` if some are unknown.
+    pub trees: Option<Vec<TreeId>>,
+    /// Has the names of its temp tables.
+    pub table_use: Rc<TableUse>,
+    /// It calls a routine that can read any other table at its snapshot.
+    pub has_reading_call: bool,
+}
+
+impl CursorTables {
+    /// Returns whether the rows of the query can depend on `tree`.
+    pub fn may_read_tree(&self, tree: TreeId) -> bool {
+        self.has_reading_call || (self.trees.as_ref()).is_none_or(|trees| trees.contains(&tree))
+    }
+}
+
+impl Continuation {
+    pub fn get_calls(&self) -> Option<&PendingCalls> {
+        match self {
+            Self::Calls(calls) => Some(calls),
+            Self::Start(_) | Self::Values(_) => None,
         }
+    }
+}
+
+impl CursorState {
+    pub fn get_query(&self) -> Option<&PortalQuery> {
+        match self {
+            Self::Streaming(query) | Self::DeclaredQuery(query) => Some(query),
+            _ => None,
+        }
+    }
+
+    pub fn get_query_mut(&mut self) -> Option<&mut PortalQuery> {
+        match self {
+            Self::Streaming(query) | Self::DeclaredQuery(query) => Some(query),
+            _ => None,
+        }
+    }
+
+    pub fn get_calls(&self) -> Option<&PendingCalls> {
+        match self {
+            Self::Calling(calls) | Self::Declared(Continuation::Calls(calls)) => Some(calls),
+            _ => None,
+        }
+    }
+
+    pub fn get_calls_mut(&mut self) -> Option<&mut PendingCalls> {
+        match self {
+            Self::Calling(calls) | Self::Declared(Continuation::Calls(calls)) => Some(calls),
+            _ => None,
+        }
+    }
+
+    /// Returns what the statement of the next fetch continues, if that fetch is one.
+    pub fn copy_continuation(&self) -> Option<Continuation> {
+        match self {
+            Self::Calling(calls) => Some(Continuation::Calls(calls.clone())),
+            Self::Declared(continuation) => Some(continuation.clone()),
+            _ => None,
+        }
+    }
+
+    pub fn is_declared(&self) -> bool {
+        matches!(self, Self::DeclaredQuery(_) | Self::Declared(_))
+    }
+
+    pub fn is_complete(&self) -> bool {
+        matches!(self, Self::Complete)
     }
 }
 
@@ -140,16 +264,35 @@ pub struct QueryDefinition {
     #[serde(skip)]
     pub page_row_position: usize,
     pub produced_row_count: u64,
-    /// A writer of another release has produced those rows, and this one has not run it yet.
-    #[serde(skip)]
-    pub is_from_other_release: bool,
     /// The time that producing those rows took, which starting the query again would repeat.
     pub run_time: Duration,
     /// It runs on its session's own connection. Temp objects and private pages have no earlier versions,
     /// so it must finish before its transaction writes again.
     pub is_private: bool,
-    /// It only keeps the state of a `DECLARE`, until the first fetch sends the execution again.
+    /// Set only in a handoff, for [`CursorState::DeclaredQuery`].
     pub is_declared: bool,
+    /// The CRC-32 of the messages of the produced rows, which a repeated query must reproduce. `None` after a handoff in
+    /// cluster version 6, until the query is repeated.
+    #[serde(with = "FieldSince::<7>")]
+    pub row_checksum: Option<u32>,
+}
+
+/// Returns the checksum of the rows with `checksum`, followed by `rows`. The checksum of no rows is 0.
+pub fn extend_row_checksum(checksum: u32, rows: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+    hasher.update(rows);
+    hasher.finalize()
+}
+
+impl QueryDefinition {
+    /// Follows the production of `row_count` rows with the messages `rows`.
+    pub fn add_produced_rows(&mut self, row_count: u64, rows: &[u8]) {
+        let checksum = self
+            .row_checksum
+            .or((self.produced_row_count == 0).then_some(0));
+        self.row_checksum = checksum.map(|checksum| extend_row_checksum(checksum, rows));
+        self.produced_row_count += row_count;
+    }
 }
 
 /// A suspended SQLite statement.
@@ -179,12 +322,14 @@ impl Portal {
             id: CursorId::UNUSED,
             rows,
             change_count,
-            query: None,
+            state: CursorState::Complete,
             settings_checksum: None,
             locks: None,
             origin: RowOrigin::Permanent,
             has_written_ahead: false,
-            pending_rows: None,
+            awaits_declaring_close: false,
+            tables: None,
+            unkeyed_temp_lock: None,
         }
     }
 
@@ -194,20 +339,46 @@ impl Portal {
 
     /// Returns whether a later fetch may return a row of a locking clause.
     pub fn locks_rows(&self) -> bool {
-        self.iter_locks().next().is_some() || self.query.as_ref().is_some_and(|it| it.locks_rows())
+        self.iter_locks().next().is_some()
+            || self.state.get_query().is_some_and(PortalQuery::locks_rows)
     }
 
     pub fn iter_locks(&self) -> impl Iterator<Item = &BufferedLocks> {
-        (self.locks.iter()).chain(self.pending_rows.iter().flat_map(|it| &it.locks))
+        (self.locks.iter()).chain(
+            self.state
+                .get_calls()
+                .and_then(|it| it.input.locks.as_ref()),
+        )
     }
 
-    pub fn is_declared(&self) -> bool {
-        (self.query.as_ref()).is_some_and(|query| query.definition.is_declared)
-            || (self.pending_rows.as_ref()).is_some_and(|rows| rows.is_declared)
+    /// Returns whether it depends on state that no handoff transfers. The transaction has `page_row_count` page rows.
+    pub fn is_immovable(&self, page_row_count: usize) -> bool {
+        let has_immovable_state = match &self.state {
+            CursorState::Complete => false,
+            CursorState::Streaming(query) | CursorState::DeclaredQuery(query) => {
+                query.has_external_reads()
+                    || query.locks_rows() && query.definition.page_row_position < page_row_count
+            }
+            CursorState::Truncated | CursorState::Calling(_) | CursorState::Declared(_) => true,
+        };
+        has_immovable_state
+            || self.unkeyed_temp_lock.is_some()
+            || !self.rows.is_empty()
+                && (self.locks.is_some() || self.origin != RowOrigin::Permanent)
     }
 }
 
 impl PortalQuery {
+    /// The next fetch starts it.
+    pub fn new(definition: QueryDefinition, snapshot: Rc<Snapshot>) -> Box<Self> {
+        Box::new(Self {
+            definition,
+            snapshot,
+            stream: None,
+            is_snapshot_fixed: false,
+        })
+    }
+
     pub fn locks_rows(&self) -> bool {
         self.definition.inputs.clause_state.is_some()
     }

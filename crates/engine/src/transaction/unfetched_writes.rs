@@ -9,46 +9,83 @@ use tenure_sql::routines::{CallTiming, create_unsupported_error};
 
 use crate::task::with_current_task;
 
-/// Finds the last row of a running query for which one of its calls has written. Runs on a coroutine.
+/// Finds the last rows of a running query for which its calls have had an effect. Runs on a coroutine.
 pub struct WriteTracker {
-    write_count: u64,
+    writes: EffectCounter,
+    next_values: EffectCounter,
+}
+
+struct EffectCounter {
+    count: u64,
     /// From 1. The end of the result counts as a row.
     last_row_number: u64,
 }
 
-fn count_nested_writes() -> u64 {
-    let write_count = with_current_task(|task| {
-        let actions = task.environment.channel_actions.borrow();
-        task.environment.nested.borrow().write_count
-            + actions.as_ref().map_or(0, |it| it.len() as u64)
+/// Returns the numbers of writes and of calls of `nextval`.
+fn count_nested_effects() -> [u64; 2] {
+    let counts = with_current_task(|task| {
+        let (record, actions) = (
+            task.environment.nested.borrow(),
+            task.environment.channel_actions.borrow(),
+        );
+        let action_count = actions.as_ref().map_or(0, |it| it.len() as u64);
+        [
+            record.write_count + record.assignment_count + action_count,
+            record.next_value_count,
+        ]
     });
-    write_count.unwrap_or(0)
+    counts.unwrap_or_default()
 }
 
-impl WriteTracker {
-    pub fn start() -> Self {
-        Self {
-            write_count: count_nested_writes(),
-            last_row_number: 0,
-        }
-    }
-
-    /// Follows the step of the query that has produced the row `row_number`, or has reached its end there.
-    pub fn record_step(&mut self, row_number: u64) {
-        let write_count = count_nested_writes();
-        if std::mem::replace(&mut self.write_count, write_count) != write_count {
-            self.last_row_number = row_number;
-        }
-    }
-
-    /// Returns how many rows a cursor must request until PostgreSQL too has made all writes for a result of `row_count`.
-    pub fn get_required_count(&self, timing: CallTiming, row_count: u64) -> u64 {
+impl EffectCounter {
+    fn get_required_count(&self, timing: CallTiming, row_count: u64) -> u64 {
         match (self.last_row_number, timing) {
             (0, _) => 0,
             (_, CallTiming::FirstRow) => 1,
             (row_number, CallTiming::SameRow) => row_number,
             (row_number, CallTiming::LaterRow) => row_number.max(row_count),
         }
+    }
+}
+
+impl WriteTracker {
+    pub fn start() -> Self {
+        let [writes, next_values] = count_nested_effects().map(|count| EffectCounter {
+            count,
+            last_row_number: 0,
+        });
+        Self {
+            writes,
+            next_values,
+        }
+    }
+
+    /// Follows the step of the query that has produced the row `row_number`, or has reached its end there.
+    pub fn record_step(&mut self, row_number: u64) {
+        for (counter, count) in [&mut self.writes, &mut self.next_values]
+            .into_iter()
+            .zip(count_nested_effects())
+        {
+            if std::mem::replace(&mut counter.count, count) != count {
+                counter.last_row_number = row_number;
+            }
+        }
+    }
+
+    /// Follows a result of `row_count` rows, of which the first fetch requests `requested_count`. Returns how many a cursor
+    /// must request until PostgreSQL too has made all its writes.
+    ///
+    /// The values that `nextval` has given for later rows are at worst a gap, but `currval` must not show them.
+    pub fn finish(self, timing: CallTiming, row_count: u64, requested_count: u64) -> u64 {
+        if self.next_values.get_required_count(timing, row_count) > requested_count {
+            with_current_task(|task| {
+                let mut statement = task.environment.sequences.borrow_mut();
+                (statement.iter_mut()).for_each(|it| {
+                    it.forget_current_values(&mut task.context.sequences.borrow_mut())
+                });
+            });
+        }
+        self.writes.get_required_count(timing, row_count)
     }
 }
 

@@ -160,20 +160,6 @@ async fn cursor_over_a_temp_table_follows_its_rename() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cursor has a later row")]
-async fn known_issue_declared_locking_cursor_with_a_volatile_call_sees_no_write_of_a_function() {
-    let [mut client] = create_fixture(TABLES[0]).await.connect();
-    let sql = "SELECT id + get_state(id) FROM job ORDER BY id FOR UPDATE";
-    client.query("BEGIN").await;
-    declare_cursor(&mut client, 1, sql).await.unwrap();
-    client
-        .query("DO $$ BEGIN INSERT INTO job VALUES (0, 0); END $$")
-        .await;
-    let row = run_step(&mut client, create_opening(1, sql, 1)).await;
-    assert_ne!(row, "0", "the cursor has a later row");
-}
-
-#[tokio::test]
 async fn declared_cursor_over_a_temp_table_omits_the_writes_of_a_function() {
     let (_fixture, mut client) = connect_with_temp_job(TABLES[0]).await;
     client.query("BEGIN").await;
@@ -363,17 +349,6 @@ async fn locking_cursor_with_a_volatile_call_returns_no_row_that_its_transaction
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cursor has returned a deleted row")]
-async fn known_issue_cursor_with_a_volatile_call_omits_the_deleted_rows_of_a_temp_table() {
-    let (_fixture, mut client) = connect_with_temp_job(TABLES[0]).await;
-    let sql = "SELECT id FROM job WHERE get_state(id) IS DISTINCT FROM 1 FOR UPDATE";
-    start_cursor(&mut client, NO_EFFECT, sql, false).await;
-    client.query("DELETE FROM job WHERE id = 2").await;
-    let rows = fetch_rows(&mut client, 1).await;
-    assert_ne!(rows, "2", "the cursor has returned a deleted row");
-}
-
-#[tokio::test]
 async fn fetch_fails_if_an_omitted_row_could_change_the_others() {
     for (prefix, sql, write) in [
         (NO_EFFECT, SUBQUERY, "DELETE FROM job WHERE id = 2"),
@@ -400,7 +375,8 @@ async fn fetch_returns_no_row_of_an_emptied_table() {
         "ALTER TABLE job ALTER state TYPE text USING 'x'",
     ] {
         let [mut client] = create_fixture(TABLES[0]).await.connect();
-        start_cursor(&mut client, NO_EFFECT, QUERY, true).await;
+        // The other two statements would fail under a declared cursor.
+        start_cursor(&mut client, NO_EFFECT, QUERY, write == "DELETE FROM job").await;
         client.query(&format!("{SCHEMA_CHANGE};; {write}")).await;
         let rows = fetch_rows(&mut client, 1).await;
         assert!(["", "0A000"].contains(&&*rows), "{write}: {rows}");
@@ -549,15 +525,4 @@ async fn fetch_fails_if_a_rollback_has_restored_a_row_that_it_omitted_early() {
         client.query("ROLLBACK TO s").await;
         assert_eq!(fetch_rows(&mut client, 9).await, expected, "{sql}; {write}");
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "got <ok>")]
-async fn known_issue_table_of_an_own_open_cursor_is_not_truncated() {
-    let [mut client] = create_fixture(TABLES[0]).await.connect();
-    client.query("BEGIN").await;
-    declare_cursor(&mut client, 1, "SELECT id FROM job")
-        .await
-        .unwrap();
-    assert_outcomes_equal(&[client.query_outcome("TRUNCATE job").await], &["55006"]);
 }

@@ -431,27 +431,6 @@ async fn undivided_cursor_has_the_rows_of_its_declaration() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: \"4 5 6\"")]
-async fn known_issue_undivided_cursor_with_a_writing_call_has_the_rows_of_its_declaration() {
-    let sql = "SELECT id FROM job WHERE log_call(id) > 3 LIMIT 9";
-    assert_eq!(fetch_after_insert(sql).await, "4 5");
-}
-
-#[tokio::test]
-#[should_panic(expected = "left: \"7 0\"")]
-async fn known_issue_stable_function_in_a_rechecked_row_has_the_snapshot_of_its_cursor() {
-    let (_fixture, [mut client, mut other]) = connect_clients().await;
-    let sql = "SELECT get_state(5 + 0 * id) FROM job WHERE id < 3 ORDER BY id FOR UPDATE";
-    client.query("BEGIN").await;
-    declare_cursor(&mut client, 1, sql).await.unwrap();
-    (other.query("UPDATE job SET state = 7 WHERE id IN (1, 5)")).await;
-    assert_eq!(
-        run_step(&mut client, create_opening(1, sql, 9)).await,
-        "0 0"
-    );
-}
-
-#[tokio::test]
 async fn settings_of_a_fetch_make_its_cursor_compute_no_row() {
     let (_fixture, [mut client, mut other]) = connect_clients().await;
     client

@@ -30,7 +30,6 @@ const EXCEPTIONS: &[(&str, &str)] = &[
     ("config.rs", "workers"),
     ("connection/nested.rs", "transaction"),
     ("connection/sqlite_transaction.rs", "sequences"),
-    ("cursor/portal.rs", "handoff"),
     ("database/mod.rs", "handoff"),
     ("ddl/migration.rs", "database"),
     ("ddl/migration.rs", "request"),

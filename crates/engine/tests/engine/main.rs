@@ -17,6 +17,7 @@ mod connection_state;
 mod contention;
 mod copy;
 mod copy_parts;
+mod cursor_guards;
 mod cursor_snapshots;
 mod definition_names;
 mod definitions;

@@ -1,12 +1,12 @@
 //! A cursor returns the rows of one execution, also if its query reads what no snapshot fixes.
 
-use tenure_engine::TransferFormat;
+use tenure_protocol::ClusterVersion;
 use tenure_protocol::IsolationLevel;
 use tenure_protocol::statement::{CursorId, Output, RowLimit, Step};
 
 use crate::cursor_snapshots::{create_opening, declare_cursor};
 use crate::locking_cursors::{fetch_rows, run_step};
-use crate::moves::{hand_off, open_candidate};
+use crate::moves::hand_off;
 use crate::support::*;
 
 const SCHEMA: &str = "CREATE TABLE item(id int PRIMARY KEY);; CREATE TABLE note(x int);;
@@ -124,41 +124,40 @@ async fn check_rows_after_change(change: &str) {
 }
 
 #[tokio::test]
-async fn cursor_from_another_release_fails_only_if_its_order_may_differ() {
+async fn cursor_that_moves_without_a_checksum_continues_after_the_version_has_risen() {
     let setup = "CREATE TABLE item(id int PRIMARY KEY, kind int, tags int[]);;
         INSERT INTO item SELECT i, i % 50, ARRAY[i] FROM generate_series(1, 200) AS i;;
         CREATE VIEW newest AS SELECT * FROM item ORDER BY kind DESC, id;;
         CREATE FUNCTION list_ids() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM item'";
-    for (sql, expected) in [
-        ("SELECT * FROM list_ids()", "40001"),
-        ("SELECT id FROM item", "2"),
-        ("SELECT id FROM newest", "99"),
-        ("SELECT unnest(tags) FROM item", "2"),
-        ("SELECT a.id FROM item a JOIN item b ON b.id = a.kind", "2"),
-        ("SELECT unnest(tags) FROM newest", "40001"),
-        (
-            "SELECT item.id FROM item LEFT JOIN (SELECT max(id) AS last, kind FROM item GROUP BY kind, id % 3) s USING (kind)",
-            "40001",
-        ),
+    for sql in [
+        "SELECT * FROM list_ids()",
+        "SELECT id FROM item",
+        "SELECT id FROM newest",
+        "SELECT unnest(tags) FROM item",
+        "SELECT a.id FROM item a JOIN item b ON b.id = a.kind",
+        "SELECT unnest(tags) FROM newest",
+        "SELECT item.id FROM item LEFT JOIN (SELECT max(id) AS last, kind FROM item GROUP BY kind, id % 3) s USING (kind)",
     ] {
         let fixture = Fixture::create(setup).await;
+        (fixture.storage.cluster_version).set(Some(ClusterVersion(6)));
         let [mut client] = fixture.connect();
+        let expected = client.query(sql).await.join(" ");
         client.query("BEGIN").await;
         declare_cursor(&mut client, 1, sql).await.unwrap();
         assert_eq!(fixture.database.list_sessions_with_started_cursors(), []);
-        run_step(&mut client, create_opening(1, sql, 1)).await;
+        let mut rows = vec![run_step(&mut client, create_opening(1, sql, 1)).await];
         assert_eq!(
             fixture.database.list_sessions_with_started_cursors(),
             [client.id]
         );
-        let successor = open_candidate(&fixture);
-        successor.set_predecessor_format(TransferFormat::OtherRelease);
-        fixture.database.try_freeze().unwrap();
-        let part = fixture.database.create_exporter().export_final();
-        successor.install_transactions(&part).unwrap();
-        assert_eq!(successor.list_blockers().len(), 1);
-        client.database = successor;
-        assert_eq!(fetch_rows(&mut client, 1).await, expected, "{sql}");
+        hand_off(&fixture, [&mut client]);
+        fixture.storage.cluster_version.set(None);
+        for row_count in [0, 2, 1000] {
+            hand_off(&fixture, [&mut client]);
+            rows.push(fetch_rows(&mut client, row_count).await);
+        }
+        rows.retain(|it| !it.is_empty());
+        assert_eq!(rows.join(" "), expected, "{sql}");
     }
 }
 

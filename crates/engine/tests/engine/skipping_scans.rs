@@ -544,8 +544,7 @@ async fn new_job_with_the_key_of_a_skipped_one_is_missed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"3\"")]
-async fn known_issue_serializable_cursor_omits_no_row_that_is_unlocked_at_its_fetch() {
+async fn serializable_cursor_omits_no_row_that_is_unlocked_at_its_fetch() {
     let setup = format!("{SCHEMA};; {ADD_JOB};; {ADD_JOB}");
     let [mut worker, mut other] = Fixture::create(&setup).await.connect();
     worker.query("BEGIN").await;

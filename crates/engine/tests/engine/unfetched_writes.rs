@@ -370,13 +370,3 @@ async fn known_issue_cursor_with_a_call_under_a_limit_commits_its_fetched_rows()
     let calls = list_committed_calls(&mut client, "COMMIT").await;
     assert_eq!(calls.expect("the commit is refused"), ["1"]);
 }
-
-#[tokio::test]
-#[should_panic(expected = "left: [\"4\"]")]
-async fn known_issue_undivided_cursor_changes_a_sequence_only_for_fetched_rows() {
-    let (_fixture, mut client) = connect_client().await;
-    client.query("CREATE SEQUENCE s;; BEGIN").await;
-    let sql = "SELECT id FROM job WHERE setval('s', id) > 0 LIMIT 3";
-    run_step(&mut client, create_opening(1, sql, 1)).await;
-    assert_eq!(client.query("COMMIT;; SELECT nextval('s')").await, ["2"]);
-}

@@ -173,6 +173,11 @@ impl Resolver<'_> {
             {
                 self.add_table_keys(source, None, row_keys)
             }
+            (Origin::Relation { .. }, RelationKind::Table)
+                if relation.namespace == Namespace::Temp =>
+            {
+                (self.requested_locks.unkeyed_temp_tables).push(relation.name.clone())
+            }
             (Origin::Subquery(subquery), _) => {
                 self.add_subquery_keys(source, subquery, &locks, row_keys)?
             }

@@ -15,8 +15,8 @@ use crate::foreign_keys::DeferredChecks;
 use crate::interface::{EngineError, create_transfer_error};
 use crate::state::DatabaseState;
 use crate::transaction::{
-    PageChanges, PageWrites, Portal, PortalQuery, QueryDefinition, Savepoint, SkippingState,
-    TableReads, Transaction,
+    CursorState, PageChanges, PageWrites, Portal, PortalQuery, QueryDefinition, Savepoint,
+    SkippingState, TableReads, Transaction,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +56,9 @@ struct PortalImage {
     settings_checksum: Option<u32>,
     /// Without a version, it shares the snapshot and the private pages of its transaction.
     query: Option<(QueryDefinition, Option<Version>)>,
+    /// The next `CloseCursor` closes it, although it is declared.
+    #[serde(with = "FieldSince::<7>")]
+    is_declaration_complete: bool,
 }
 
 impl TransactionImage {
@@ -112,12 +115,16 @@ impl TransactionImage {
             row_size: portal.rows.len(),
             change_count: portal.change_count,
             settings_checksum: portal.settings_checksum,
-            query: portal.query.as_ref().map(|query| {
+            is_declaration_complete: !portal.awaits_declaring_close,
+            query: portal.state.get_query().map(|query| {
                 let is_shared = snapshot
                     .as_ref()
                     .is_some_and(|it| Rc::ptr_eq(it, &query.snapshot));
                 (
-                    query.definition.clone(),
+                    QueryDefinition {
+                        is_declared: portal.state.is_declared(),
+                        ..query.definition.clone()
+                    },
                     (!is_shared).then(|| query.snapshot.get_version()),
                 )
             }),
@@ -193,24 +200,25 @@ impl TransactionImage {
             let offset = (rows.len().checked_sub(image.row_size))
                 .filter(|offset| has_whole_messages(&rows[*offset..]))
                 .ok_or_else(|| create_error("lacks a portal's rows"))?;
-            let open_query = |(definition, version): (QueryDefinition, Option<Version>)| {
+            let open_query = |(mut definition, version): (QueryDefinition, Option<Version>)| {
                 let snapshot = match version {
                     Some(version) => open_snapshot(shared, version, exporter_head)?,
                     None => snapshot
                         .clone()
                         .ok_or_else(|| create_error("lacks a portal's snapshot"))?,
                 };
-                Ok::<_, EngineError>(Box::new(PortalQuery {
-                    definition,
-                    snapshot,
-                    stream: None,
-                    is_snapshot_fixed: false,
-                }))
+                let create_state = match std::mem::take(&mut definition.is_declared) {
+                    true => CursorState::DeclaredQuery,
+                    false => CursorState::Streaming,
+                };
+                Ok::<_, EngineError>(create_state(PortalQuery::new(definition, snapshot)))
             };
+            let state = image.query.map(open_query).transpose()?.unwrap_or_default();
             portals.push(Portal {
                 id: image.id,
                 settings_checksum: image.settings_checksum,
-                query: image.query.map(open_query).transpose()?,
+                awaits_declaring_close: state.is_declared() && !image.is_declaration_complete,
+                state,
                 ..Portal::with_rows(rows.slice(offset..), image.change_count)
             });
         }

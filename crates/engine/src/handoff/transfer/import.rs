@@ -84,7 +84,6 @@ impl Database {
             .transit_snapshots
             .borrow_mut()
             .extend(part.transit_snapshots);
-        self.mark_imported_cursors();
         self.finish_import(part.advisory_locks)
     }
 
@@ -208,7 +207,7 @@ impl Database {
         // The exporter's connection can also have been private for an SQLite transaction without changes.
         let has_private_state = transaction.page_writes.is_some()
             || (session.connection.as_ref()).is_some_and(|it| it.has_private_state());
-        for query in transaction.portals.iter_mut().flat_map(|it| &mut it.query) {
+        for query in transaction.iter_queries_mut() {
             query.definition.is_private &= has_private_state;
         }
         session.transaction = Some(Box::new(transaction));

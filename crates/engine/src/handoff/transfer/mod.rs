@@ -28,7 +28,6 @@ mod temp_objects;
 
 pub use self::export::TransactionExporter;
 pub(crate) use self::import::StagedTransactions;
-pub(crate) use self::other_release::check_released_row_order;
 pub use self::released::TransferFormat;
 pub use self::temp_objects::{TempExporter, TempImporter, TempPart};
 

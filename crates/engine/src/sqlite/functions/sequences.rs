@@ -41,6 +41,7 @@ pub fn register_sequence_functions(connection: &Connection) -> rusqlite::Result<
             if (0..context.len()).any(|index| context.get_raw(index) == ValueRef::Null) {
                 return Ok(None);
             }
+            record_call(name)?;
             let target = SequenceTarget::decode_argument(context.get_raw(0).as_bytes()?)
                 .map_err(encode_error)?;
             match target.largest_id {
@@ -53,6 +54,19 @@ pub fn register_sequence_functions(connection: &Connection) -> rusqlite::Result<
     connection.create_scalar_function(CURRENT_VALUE_FUNCTION, 0, flags, |_| {
         find_current_value(None, "lastval")
     })
+}
+
+/// Lets a cursor find the calls that it makes ahead of their fetch.
+fn record_call(name: &str) -> rusqlite::Result<()> {
+    let result = with_current_task(|task| {
+        let mut record = task.environment.nested.borrow_mut();
+        record.next_value_count += u64::from(name == NEXT_VALUE_FUNCTION);
+        match name {
+            SET_VALUE_FUNCTION => record.record_assignment(),
+            _ => Ok(()),
+        }
+    });
+    result.unwrap_or(Ok(())).map_err(encode_error)
 }
 
 fn create_error(state: SqlState, message: String) -> Error {

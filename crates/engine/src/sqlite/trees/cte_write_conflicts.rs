@@ -55,6 +55,14 @@ impl Tracker {
         Ok(tracker)
     }
 
+    /// Like [`Self::start_for_cursor`], if a temp table has `name`.
+    pub fn start_if_present(handle: &Handle, name: &str) -> Result<Option<Self>, SqlError> {
+        handle.load_schema()?;
+        (handle.get_tree_hook().find_temp_tree(name))
+            .map(|_| Self::start_for_cursor(handle, name))
+            .transpose()
+    }
+
     /// Like [`Self::start_for_cursor`], for the temp table at `tree` if there is one.
     pub fn start_for_tree(handle: &Handle, tree: TreeId) -> Result<Option<Self>, SqlError> {
         handle.load_schema()?;

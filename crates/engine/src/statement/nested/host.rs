@@ -77,7 +77,16 @@ impl Host for NestedRunner<'_> {
         self.read_only_depth += usize::from(options.uses_outer_snapshot);
         let change_count = self.connection.handle.get_total_change_count();
         self.fetched_rows = input_rows.map(Into::into);
+        let (record, added_depth) = (
+            &self.context.task.environment.nested,
+            usize::from(!options.uses_outer_snapshot),
+        );
+        if let Some(trees) = &mut record.borrow_mut().routine_trees {
+            trees.push(plan.list_trees());
+        }
+        record.borrow_mut().volatile_depth += added_depth;
         let result = plan.run_exclusively(|| self.run_nested(&plan, parameters, options));
+        record.borrow_mut().volatile_depth -= added_depth;
         self.fetched_rows = None;
         if plan.translation.is_definition
             || plan.can_write() && change_count != self.connection.handle.get_total_change_count()
