@@ -18,6 +18,7 @@ use tenure_rpc::Backoff;
 use tokio::task::{spawn_local, yield_now};
 
 use crate::context::ShardContext;
+use crate::divided_turn::DividedTurn;
 use crate::execution::{Credits, start_executions};
 use crate::handoff::{Candidacy, HostedFeed};
 use crate::storage::WriterStorage;
@@ -40,6 +41,7 @@ pub struct HostedWriter {
     /// Set while this writer hands off.
     feed: RefCell<Option<Rc<HostedFeed>>>,
     timer: Cell<Option<Timestamp>>,
+    divided_turn: DividedTurn,
     has_exited: Cell<bool>,
 }
 
@@ -55,6 +57,7 @@ impl HostedWriter {
             credits: Rc::default(),
             feed: RefCell::default(),
             timer: Cell::new(None),
+            divided_turn: DividedTurn::default(),
             has_exited: Cell::new(false),
             handle,
             storage,
@@ -93,7 +96,12 @@ impl HostedWriter {
         for reply in self.handle.take_safe_replies() {
             self.perform_action(reply);
         }
-        let mut requests = self.handle.take_awaited_requests().into_iter();
+        self.start_early_requests(self.handle.take_awaited_requests())
+    }
+
+    /// Returns whether `requests` has any.
+    fn start_early_requests(&self, requests: Vec<(SessionId, Request)>) -> bool {
+        let mut requests = requests.into_iter();
         let Some(first_request) = requests.next() else {
             return false;
         };
@@ -110,6 +118,9 @@ impl HostedWriter {
 
     /// Runs the requests that have arrived, and then sends what they produced as one batch.
     pub fn run_turn(self: &Rc<Self>) {
+        if self.start_early_requests(self.divided_turn.take_part(&self.handle)) {
+            return self.context.scheduler.queue_unfinished_turn(self.handle.id);
+        }
         if self.candidacy.final_part.start_turn(&self.handle) {
             let handle = Rc::clone(&self.handle);
             spawn_local(yield_now().map(move |()| handle.queue_turn()));

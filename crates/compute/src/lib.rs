@@ -11,7 +11,7 @@
 //! | Modules | Job |
 //! | --- | --- |
 //! | `server`, `control`, `activity` | The shard's tasks and incoming connections |
-//! | `shard`, `hosted_writer` | Give each writer its turns, and perform its actions |
+//! | `shard`, `hosted_writer`, `divided_turn` | Give each writer its turns, and perform its actions |
 //! | `execution`, `handoff` | Run a request; move an engine's state to a candidate |
 //! | `storage`, `prefetch`, `pacer`, `lending`, `load`, `thread_meter` | What the engine reads and writes through, and what it uses |
 //! | `context`, the links, `page_client`, `controller_calls`, `usage` | The connections and the usage buffer that a shard's writers share |
@@ -26,6 +26,7 @@ mod coalescing;
 mod context;
 mod control;
 mod controller_calls;
+mod divided_turn;
 mod execution;
 mod gateway_links;
 mod handoff;

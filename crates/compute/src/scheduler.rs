@@ -6,6 +6,7 @@
 //!
 //! A hot row admits one transaction at a time, so the latency of its holder limits the whole database. Such a
 //! request runs before the turns, and its append does not wait for them. See `journal/decisions/transactions/lock-holder-priority.md`.
+//! A [divided turn](crate::divided_turn) continues after a poll for I/O, in which the holder's messages can arrive.
 //!
 //! A starting writer opens SQLite and compiles its first statements, which costs as much as dozens of commits.
 //! Its turns therefore follow the others', and the thread polls for I/O again after a few of them.
@@ -36,6 +37,7 @@ pub struct Scheduler {
     origin: Instant,
     queue: RefCell<VecDeque<WriterId>>,
     starting_queue: RefCell<VecDeque<WriterId>>,
+    unfinished_turns: RefCell<Vec<WriterId>>,
     writer_queued: Notify,
     timers: RefCell<BTreeSet<(Timestamp, WriterId)>>,
     earliest_timer_changed: Notify,
@@ -48,6 +50,7 @@ impl Scheduler {
             origin: Instant::now(),
             queue: RefCell::default(),
             starting_queue: RefCell::default(),
+            unfinished_turns: RefCell::default(),
             writer_queued: Notify::new(),
             timers: RefCell::default(),
             earliest_timer_changed: Notify::new(),
@@ -67,6 +70,11 @@ impl Scheduler {
             self.writer_queued.notify_one();
         }
         queue.push_back(writer);
+    }
+
+    /// Continues the turn of `writer` after the next poll for I/O. Only that turn may call this.
+    pub fn queue_unfinished_turn(&self, writer: WriterId) {
+        self.unfinished_turns.borrow_mut().push(writer);
     }
 
     /// Moves the timer of `writer` from `previous` to `deadline`.
@@ -128,6 +136,11 @@ impl Scheduler {
             if !self.starting_queue.borrow().is_empty() {
                 let wait_start = preempted_at.unwrap_or(now);
                 preempted_at = self.run_starting_turns(wait_start, &run_turn).await;
+            }
+            if !self.unfinished_turns.borrow().is_empty() {
+                (self.unfinished_turns.borrow_mut().drain(..))
+                    .for_each(|writer| self.queue_turn(writer, false));
+                tokio::task::yield_now().await;
             }
         }
     }
@@ -197,6 +210,31 @@ async fn yield_to_runnable_requests() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn unfinished_turn_continues_after_a_poll_for_io() {
+        let (scheduler, finished) = (Scheduler::new(), Notify::new());
+        let (input, output) = std::os::unix::net::UnixStream::pair().unwrap();
+        output.set_nonblocking(true).unwrap();
+        let output = tokio::net::UnixStream::from_std(output).unwrap();
+        let reader = tokio::spawn(async move { output.readable().await });
+        let reads = RefCell::new(Vec::new());
+        let run_turn = |id| {
+            let mut reads = reads.borrow_mut();
+            reads.push(reader.is_finished());
+            if reads.len() > 1 {
+                return finished.notify_one();
+            }
+            std::io::Write::write_all(&mut &input, b"request").unwrap();
+            scheduler.queue_unfinished_turn(id);
+        };
+        scheduler.queue_turn(WriterId(1), false);
+        tokio::select! {
+            () = scheduler.run_turns(Duration::ZERO, |_| false, drop, run_turn) => {}
+            () = finished.notified() => {}
+        }
+        assert_eq!(reads.take(), [false, true]);
+    }
 
     #[tokio::test]
     async fn running_writer_overtakes_a_burst_of_starting_ones() {

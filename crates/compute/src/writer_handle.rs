@@ -123,7 +123,16 @@ impl WriterHandle {
         let Engine::Open(engine) = &*self.engine.borrow() else {
             return Vec::new();
         };
-        (self.machine.borrow_mut()).take_priority_requests(|session| engine.is_awaited(session))
+        self.take_early_requests(|session, request| {
+            request.state.transaction.is_some() && engine.is_awaited(session)
+        })
+    }
+
+    pub fn take_early_requests(
+        &self,
+        is_selected: impl FnMut(SessionId, &Request) -> bool,
+    ) -> Vec<(SessionId, Request)> {
+        self.machine.borrow_mut().take_early_requests(is_selected)
     }
 
     pub fn poll_action(&self) -> Option<Action> {

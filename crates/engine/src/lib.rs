@@ -54,7 +54,7 @@ pub use handoff::transfer::{
     TempExporter, TempImporter, TempPart, TransactionExporter, TransferFormat,
 };
 pub use interface::{Completion, EngineError, OutputSink};
-pub use request::{BatchOutcome, QueuedBatch, WorkerBatch};
+pub use request::{BatchOutcome, QueuedBatch, WorkerBatch, may_join_batch};
 pub use sqlite::{
     StaticEnvironment, confine_definition, convert_result, convert_value, enable_key_queue,
     initialize_sqlite, keeps_stored_forms, load_file_types, load_schema_with_limits,

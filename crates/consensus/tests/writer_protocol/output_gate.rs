@@ -70,8 +70,8 @@ fn priority_request_and_its_append_overtake_queued_requests() {
     };
     queue_request(writer, 2, None, now);
     queue_request(writer, 1, Some(transaction), now);
-    assert_eq!(writer.take_priority_requests(|_| false), []);
-    let requests = writer.take_priority_requests(|_| true);
+    assert_eq!(writer.take_early_requests(|_, _| false), []);
+    let requests = writer.take_early_requests(|_, request| request.state.transaction.is_some());
     assert!(requests.iter().map(|it| it.0).eq([build_session(1)]));
     writer.append_record("record".into(), &RecordOrigin::Internal);
     let appends = writer.take_appends(now);
@@ -83,6 +83,25 @@ fn priority_request_and_its_append_overtake_queued_requests() {
     );
     assert_eq!(writer.poll_execution().unwrap().0, build_session(2));
     assert_eq!(writer.poll_action(), None);
+}
+
+#[test]
+fn nothing_overtakes_the_close_of_a_session() {
+    let mut cluster = Cluster::start();
+    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
+    let (writer, now) = (&mut cluster.hosts[OLD].writer, cluster.now);
+    queue_request(writer, 2, None, now);
+    let close = GatewayMessage::Session(build_session(1), SessionCommand::Close);
+    writer.handle_gateway_message(LINK, close, now);
+    queue_request(writer, 1, None, now);
+    writer.append_record("record".into(), &RecordOrigin::Internal);
+    assert_eq!(writer.take_appends(now), []);
+    let requests = writer.take_early_requests(|_, _| true);
+    assert!(requests.iter().map(|it| it.0).eq([build_session(2)]));
+    assert_eq!(
+        writer.poll_action(),
+        Some(Action::CloseSession(build_session(1)))
+    );
 }
 
 #[test]

@@ -238,6 +238,12 @@ impl Database {
         self.shared.get_locks().is_awaited(session)
     }
 
+    /// Returns how many sessions wait for a lock. It is 0 while steps from before a freeze have yet to resume, since
+    /// those must run in their order of arrival.
+    pub fn count_settled_waiters(&self) -> usize {
+        self.shared.get_locks().count_settled_waiters()
+    }
+
     /// Stops the timeout of the session's predicted locks until [`Self::record_sent_reply`].
     pub fn record_held_reply(&self, session: SessionId) {
         self.shared.get_locks().record_held_reply(session);

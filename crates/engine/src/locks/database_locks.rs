@@ -176,6 +176,15 @@ impl Locks {
         !self.state.borrow().wakers.is_empty() && self.get_table().is_awaited(session)
     }
 
+    pub fn count_settled_waiters(&self) -> usize {
+        let state = self.state.borrow();
+        if state.timeouts.suspended_steps.is_empty() {
+            state.wakers.len()
+        } else {
+            0
+        }
+    }
+
     /// Returns whether a step of `session` has locks or a position in a queue from before a freeze.
     pub fn has_suspended_step(&self, session: SessionId) -> bool {
         self.state

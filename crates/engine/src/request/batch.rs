@@ -172,6 +172,12 @@ pub fn execute_batch(
     completions
 }
 
+/// Returns false if `request` always runs by itself.
+pub fn may_join_batch(request: &Request) -> bool {
+    let is_autocommit = request.state.transaction.is_none();
+    is_commit(request) || is_autocommit && matches!(request.steps[..], [Step::Execute(_)])
+}
+
 /// Returns the statement of a request that has only one, from a session without state on the writer.
 pub fn find_execution<'a>(
     shared: &DatabaseState,

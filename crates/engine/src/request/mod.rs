@@ -20,7 +20,7 @@ mod statement;
 mod step;
 mod worker_batch;
 
-pub use self::batch::execute_batch;
+pub use self::batch::{execute_batch, may_join_batch};
 pub use self::queued_batch::{BatchOutcome, QueuedBatch};
 pub use self::running::execute_request;
 pub use self::worker_batch::WorkerBatch;

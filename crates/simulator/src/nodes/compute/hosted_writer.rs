@@ -133,7 +133,9 @@ impl HostedWriter {
         };
         perform_all(&|machine| machine.take_safe_replies(get_local_time()));
         perform_all(&|machine| {
-            let requests = machine.take_priority_requests(|id| self.engine.borrow().is_writing(id));
+            let requests = machine.take_early_requests(|id, request| {
+                request.state.transaction.is_some() && self.engine.borrow().is_writing(id)
+            });
             (requests
                 .into_iter()
                 .map(|(id, request)| Action::Execute(id, request)))
