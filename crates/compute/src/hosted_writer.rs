@@ -256,6 +256,9 @@ impl HostedWriter {
         self.with_engine(|engine| {
             self.handle.record_execution();
             let (credits, load_meter) = (&self.credits, &self.storage.load_meter);
+            let scheduler = &self.context.scheduler;
+            scheduler.record_request();
+            let others = others.inspect(|_| scheduler.record_request());
             start_executions(&self.handle, credits, load_meter, &engine, first, others);
         })
     }

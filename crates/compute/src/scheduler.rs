@@ -11,7 +11,7 @@
 //! A starting writer opens SQLite and compiles its first statements, which costs as much as dozens of commits.
 //! Its turns therefore follow the others', and the thread polls for I/O again after a few of them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::future::{pending, poll_fn};
 use std::task::Poll;
@@ -28,6 +28,12 @@ use crate::coalescing::CoalescingPolicy;
 /// The most engine time by which runnable requests put off the turns.
 const MAX_TURN_DELAY: Duration = Duration::from_millis(1);
 
+/// After this many requests without a poll for I/O, the thread has a backlog, and another one writes its sockets.
+/// With fewer, the wakeups cost more than the writes. See `journal/decisions/engine/write-thread.md`.
+const MIN_BACKLOG_REQUEST_COUNT: usize = 32;
+/// With fewer cores, that thread would take its time from this one.
+const MIN_WRITE_THREAD_CORE_COUNT: usize = 4;
+
 /// Within these bounds, starting writers run for as long as they have waited.
 const MIN_STARTING_TIME_SLICE: Duration = Duration::from_micros(200);
 const MAX_STARTING_TIME_SLICE: Duration = Duration::from_millis(5);
@@ -38,6 +44,8 @@ pub struct Scheduler {
     queue: RefCell<VecDeque<WriterId>>,
     starting_queue: RefCell<VecDeque<WriterId>>,
     unfinished_turns: RefCell<Vec<WriterId>>,
+    /// The requests that have started since the last turns ended.
+    request_count: Cell<usize>,
     writer_queued: Notify,
     timers: RefCell<BTreeSet<(Timestamp, WriterId)>>,
     earliest_timer_changed: Notify,
@@ -51,6 +59,7 @@ impl Scheduler {
             queue: RefCell::default(),
             starting_queue: RefCell::default(),
             unfinished_turns: RefCell::default(),
+            request_count: Cell::new(0),
             writer_queued: Notify::new(),
             timers: RefCell::default(),
             earliest_timer_changed: Notify::new(),
@@ -75,6 +84,10 @@ impl Scheduler {
     /// Continues the turn of `writer` after the next poll for I/O. Only that turn may call this.
     pub fn queue_unfinished_turn(&self, writer: WriterId) {
         self.unfinished_turns.borrow_mut().push(writer);
+    }
+
+    pub fn record_request(&self) {
+        self.request_count.update(|count| count + 1);
     }
 
     /// Moves the timer of `writer` from `previous` to `deadline`.
@@ -116,6 +129,8 @@ impl Scheduler {
     ) {
         let pop_writer = || self.queue.borrow_mut().pop_front();
         let (mut preempted_at, mut contended_writers) = (None, Vec::new());
+        let has_spare_core = std::thread::available_parallelism()
+            .is_ok_and(|count| count.get() >= MIN_WRITE_THREAD_CORE_COUNT);
         loop {
             self.writer_queued.notified().await;
             let now = Instant::now();
@@ -132,6 +147,10 @@ impl Scheduler {
             }
             while let Some(writer) = pop_writer() {
                 run_turn(writer);
+            }
+            if let request_count @ 1.. = self.request_count.take() {
+                let has_backlog = request_count >= MIN_BACKLOG_REQUEST_COUNT;
+                tenure_rpc::use_write_thread(has_spare_core && has_backlog);
             }
             if !self.starting_queue.borrow().is_empty() {
                 let wait_start = preempted_at.unwrap_or(now);

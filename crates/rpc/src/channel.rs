@@ -12,11 +12,10 @@ use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, LazyLock, Weak};
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_protocol::record::MAX_RECORD_SIZE;
@@ -30,6 +29,7 @@ use crate::frames::{Frames, LENGTH_SIZE, VERSION_FLAG};
 use crate::known_versions::CommittedVersion;
 use crate::socket::{ReadHalf, Socket, WriteHalf};
 use crate::used_peers::UseFlag;
+use crate::write_thread::try_queue_write;
 use crate::{ClusterSecret, RpcError};
 
 /// The largest message: a record of the largest size, with room for a batch around it.
@@ -55,17 +55,43 @@ struct Outbox {
     checked_update_count: Option<u64>,
     /// The size of the batch that the socket has not fully accepted yet.
     writing_size: usize,
-    is_task_writing: bool,
+    write_state: WriteState,
+    /// The empty buffer of the previous batch.
+    spare_frames: Frames,
     is_closed: bool,
 }
 
+/// Who may use the socket's write half. A writer also takes the frames that are queued during its write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum WriteState {
+    Idle,
+    /// Any thread, in [`Shared::write_without_waiting`].
+    Direct,
+    /// The rest needs a wait, or the end of a TLS record is unsent.
+    AwaitingTask,
+    Task,
+}
+
+impl Outbox {
+    fn start_write(&mut self, write_state: WriteState) -> Frames {
+        (self.writing_size, self.write_state) = (self.frames.get_size(), write_state);
+        std::mem::replace(&mut self.frames, std::mem::take(&mut self.spare_frames))
+    }
+
+    fn finish_write(&mut self, mut batch: Frames) {
+        batch.clear(MAX_RETAINED_CAPACITY);
+        (self.writing_size, self.write_state) = (0, WriteState::Idle);
+        self.spare_frames = batch;
+    }
+}
+
 #[derive(Debug)]
-struct Shared {
+pub(crate) struct Shared {
     secret: ClusterSecret,
     /// The versions that both ends support.
     versions: VersionRange,
     outbox: Mutex<Outbox>,
-    /// The connection's task owns it, and uses it alone while `is_task_writing` is set.
+    /// The connection's task owns it.
     write_half: Weak<WriteHalf>,
     frames_queued: Notify,
     frames_written: Notify,
@@ -88,7 +114,8 @@ impl Shared {
                 received_marker: CommittedVersion::INITIAL,
                 checked_update_count: None,
                 writing_size: 0,
-                is_task_writing: false,
+                write_state: WriteState::Idle,
+                spare_frames: Frames::default(),
                 is_closed: false,
             }),
             frames_queued: Notify::new(),
@@ -157,25 +184,46 @@ impl Shared {
         queued_size == 0
     }
 
-    /// Writes without waiting. Returns false if the connection's task has to write the rest.
-    fn try_write_frames(&self) -> bool {
-        let outbox = &mut *self.outbox.lock();
-        if outbox.frames.get_size() == 0 {
-            return true;
-        }
-        let context = &mut Context::from_waker(Waker::noop());
-        if !outbox.is_task_writing
-            && let Some(bytes) = outbox.frames.get_contiguous_bytes()
-            && bytes.len() <= MAX_UNINTERRUPTED_SIZE
-            && let Some(write_half) = self.write_half.upgrade()
-            && let Poll::Ready(Ok(size)) = write_half.poll_write(context, bytes)
-        {
-            bytes.drain(..size);
+    /// Writes the queued frames on the calling thread, and leaves what the socket does not accept at once to the
+    /// connection's task. If another thread is writing, that one takes them next.
+    pub(crate) fn write_without_waiting(&self) {
+        let Some(write_half) = self.write_half.upgrade() else {
+            return;
+        };
+        let mut outbox = self.outbox.lock();
+        while outbox.write_state == WriteState::Idle && outbox.frames.get_size() > 0 {
+            if !outbox.frames.is_contiguous() || outbox.frames.get_size() > MAX_UNINTERRUPTED_SIZE {
+                outbox.write_state = WriteState::AwaitingTask;
+                break;
+            }
+            let mut batch = outbox.start_write(WriteState::Direct);
+            let is_complete = MutexGuard::unlocked(&mut outbox, || {
+                batch.write_prefix(|bytes| write_half.try_write(bytes)) && write_half.try_flush()
+            });
+            if is_complete {
+                outbox.finish_write(batch);
+            } else {
+                outbox.frames.prepend(batch);
+                (outbox.writing_size, outbox.write_state) = (0, WriteState::AwaitingTask);
+            }
             self.frames_written.notify_waiters();
-            return bytes.is_empty()
-                && matches!(write_half.poll_flush(context), Poll::Ready(Ok(())));
         }
-        false
+        if outbox.write_state == WriteState::AwaitingTask {
+            self.frames_queued.notify_one();
+        }
+    }
+
+    /// Returns the batch that the connection's task has to write.
+    fn take_batch(self: &Arc<Self>) -> Option<Frames> {
+        let mut outbox = self.outbox.lock();
+        match outbox.write_state {
+            WriteState::Direct | WriteState::Task => None,
+            WriteState::Idle if outbox.frames.get_size() == 0 => None,
+            WriteState::Idle if !outbox.is_closed && try_queue_write(self) => None,
+            WriteState::Idle | WriteState::AwaitingTask => {
+                Some(outbox.start_write(WriteState::Task))
+            }
+        }
     }
 }
 
@@ -215,22 +263,19 @@ async fn run_connection(write_half: Arc<WriteHalf>, shared: Arc<Shared>) {
     tokio::select! {
         biased;
         _ = write_frames(&write_half, &shared) => {}
-        () = shared.close_requested.notified() => {}
+        () = shared.close_requested.notified() => write_last_frames(&shared).await,
     }
     keepalive.abort();
     shared.close();
     write_half.shut_down();
 }
 
-async fn write_frames(write_half: &WriteHalf, shared: &Shared) -> std::io::Result<()> {
-    let mut batch = Frames::default();
+async fn write_frames(write_half: &WriteHalf, shared: &Arc<Shared>) -> std::io::Result<()> {
     loop {
         shared.frames_queued.notified().await;
-        {
-            let mut outbox = shared.outbox.lock();
-            std::mem::swap(&mut outbox.frames, &mut batch);
-            (outbox.writing_size, outbox.is_task_writing) = (batch.get_size(), true);
-        }
+        let Some(batch) = shared.take_batch() else {
+            continue;
+        };
         for part in batch.iter_parts() {
             for (index, chunk) in part.chunks(MAX_UNINTERRUPTED_SIZE).enumerate() {
                 if index > 0 {
@@ -247,10 +292,24 @@ async fn write_frames(write_half: &WriteHalf, shared: &Shared) -> std::io::Resul
         }
         // `Sender::flush` may have left part of a TLS record.
         poll_fn(|context| write_half.poll_flush(context)).await?;
-        batch.clear(MAX_RETAINED_CAPACITY);
         let mut outbox = shared.outbox.lock();
-        (outbox.writing_size, outbox.is_task_writing) = (0, false);
+        outbox.finish_write(batch);
+        if outbox.frames.get_size() > 0 {
+            shared.frames_queued.notify_one();
+        }
         shared.frames_written.notify_waiters();
+    }
+}
+
+/// Writes the frames that were left to the write thread, or waits for its write.
+async fn write_last_frames(shared: &Shared) {
+    loop {
+        let frames_written = shared.frames_written.notified();
+        shared.write_without_waiting();
+        if shared.outbox.lock().write_state != WriteState::Direct {
+            return;
+        }
+        frames_written.await;
     }
 }
 
@@ -315,9 +374,7 @@ impl<M> Sender<M> {
     /// Writes the queued messages on the calling thread, which may be any. What the socket does not accept at once is
     /// left to the connection's task.
     pub fn flush(&self) {
-        if !self.shared.try_write_frames() {
-            self.shared.frames_queued.notify_one();
-        }
+        self.shared.write_without_waiting();
     }
 
     /// Returns the newest cluster version that the builds at both ends support, committed or not.

@@ -67,9 +67,25 @@ impl Frames {
             .filter(|part| !part.is_empty())
     }
 
-    /// Returns the bytes to send, from which the caller removes what it has written, unless a payload is shared.
-    pub fn get_contiguous_bytes(&mut self) -> Option<&mut Vec<u8>> {
-        self.shared_payloads.is_empty().then_some(&mut self.buffer)
+    pub fn is_contiguous(&self) -> bool {
+        self.shared_payloads.is_empty()
+    }
+
+    /// Removes as many bytes of a contiguous batch as `write` returns. Returns whether that was all.
+    pub fn write_prefix(&mut self, write: impl FnOnce(&[u8]) -> usize) -> bool {
+        assert!(self.is_contiguous());
+        self.buffer.drain(..write(&self.buffer));
+        self.buffer.is_empty()
+    }
+
+    /// Inserts the contiguous batch `earlier` at the start.
+    pub fn prepend(&mut self, mut earlier: Self) {
+        assert!(earlier.is_contiguous());
+        for (offset, _) in &mut self.shared_payloads {
+            *offset += earlier.buffer.len();
+        }
+        earlier.buffer.append(&mut self.buffer);
+        self.buffer = earlier.buffer;
     }
 
     pub fn clear(&mut self, max_retained_capacity: usize) {

@@ -3,7 +3,8 @@
 //! A connection carries one [`Service`](tenure_protocol::Service) for any number of databases, so
 //! bulk traffic on one service never queues ahead of another's messages. [`Sender::send`] only
 //! serializes into a buffer. A background task writes whatever has accumulated when it next runs,
-//! which batches messages under load and adds no delay otherwise.
+//! which batches messages under load and adds no delay otherwise. A thread with a backlog can leave
+//! those writes to [another](use_write_thread).
 //!
 //! Stream services use [`connect`] and [`Incoming::accept_stream`]. Call services use [`Client`]
 //! and [`Incoming::serve_calls`].
@@ -26,6 +27,7 @@ mod secret;
 mod socket;
 mod tls;
 mod used_peers;
+mod write_thread;
 
 pub use backoff::Backoff;
 pub use call::Client;
@@ -38,3 +40,4 @@ pub use handshake::{Preamble, connect, connect_with_relay};
 pub use listener::{Incoming, Listener};
 pub use pool::ClientPool;
 pub use secret::{ClusterSecret, TlsPolicy};
+pub use write_thread::use_write_thread;

@@ -5,7 +5,7 @@ use std::io;
 use std::net::Shutdown;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
@@ -73,7 +73,7 @@ pub(crate) enum WriteHalf {
 
 impl WriteHalf {
     /// Returns how many of `bytes` the stream has taken.
-    pub fn poll_write(&self, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(&self, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         match self {
             Self::Plaintext(half) => Pin::new(&mut *half.lock()).poll_write(context, bytes),
             Self::Tls(stream) => Pin::new(&mut *stream.0.lock()).poll_write(context, bytes),
@@ -86,6 +86,20 @@ impl WriteHalf {
             Self::Plaintext(_) => Poll::Ready(Ok(())),
             Self::Tls(stream) => Pin::new(&mut *stream.0.lock()).poll_flush(context),
         }
+    }
+
+    /// Returns how many of `bytes` the stream takes without a wait. An error recurs at the next write.
+    pub fn try_write(&self, bytes: &[u8]) -> usize {
+        match self.poll_write(&mut Context::from_waker(Waker::noop()), bytes) {
+            Poll::Ready(Ok(size)) => size,
+            Poll::Ready(Err(_)) | Poll::Pending => 0,
+        }
+    }
+
+    /// Returns whether the kernel has accepted all that the stream has taken.
+    pub fn try_flush(&self) -> bool {
+        let context = &mut Context::from_waker(Waker::noop());
+        matches!(self.poll_flush(context), Poll::Ready(Ok(())))
     }
 
     /// Returns once the kernel has accepted all of `bytes`.

@@ -233,6 +233,36 @@ async fn peer_that_slowly_reads_a_large_message_keeps_its_connection() {
 }
 
 #[tokio::test]
+async fn write_thread_keeps_the_order_and_sends_the_last_message_before_a_close() {
+    tenure_rpc::use_write_thread(true);
+    for policy in [TlsPolicy::Never, TlsPolicy::Always] {
+        let secret = create_secret().with_tls_policy(policy);
+        let mut listener = Listener::bind("127.0.0.1:0", secret.clone()).await.unwrap();
+        let endpoint = Endpoint::new(listener.get_local_address().unwrap().to_string(), 0);
+        for size_factor in [0, 1, 1, 1, 1, 5, 3000] {
+            let accept = async { listener.accept().await.accept_stream::<Echo>().await };
+            let (client, server) = tokio::join!(connect::<Echo>(&endpoint, &secret), accept);
+            let (sender, _client_receiver) = client.unwrap();
+            let (_, mut receiver) = server.unwrap();
+
+            // The largest messages fill the socket, so the thread and the task take turns.
+            let messages = (0..200).map(|index| vec![index as u8; index % 97 * size_factor]);
+            for message in messages.clone() {
+                sender.send(&message);
+                tokio::task::yield_now().await;
+            }
+            for expected in messages {
+                assert!(receiver.receive().await.unwrap() == expected);
+            }
+            sender.send(&vec![7]);
+            tokio::task::yield_now().await;
+            sender.close();
+            assert_eq!(receiver.receive().await.unwrap(), [7]);
+        }
+    }
+}
+
+#[tokio::test]
 async fn messages_flushed_by_another_thread_stay_in_order_past_a_full_socket() {
     for policy in [TlsPolicy::Never, TlsPolicy::Always] {
         let secret = create_secret().with_tls_policy(policy);
