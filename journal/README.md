@@ -78,6 +78,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The acceptor's journal](decisions/log/acceptor-journal.md)
 - [Acceptor recovery](decisions/log/acceptor-recovery.md)
 - [Commit latency at a low rate](decisions/log/commit-latency.md)
+- [Definite outcomes after a writer's loss](decisions/log/commit-outcomes.md)
 - [What a reply waits for](decisions/log/output-gate.md)
 - [Fewer wakeups of acceptors](decisions/log/standby-acceptor.md)
 - [Term fencing](decisions/log/term-fencing.md)
