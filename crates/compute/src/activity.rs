@@ -17,7 +17,10 @@ pub async fn poll_page_servers(shard: Rc<Shard>) {
     loop {
         tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
         let writers = shard.take_polled_writers();
-        writers.iter().for_each(|it| it.storage.send_new_hints());
+        for writer in &writers {
+            writer.storage.send_new_hints();
+            writer.storage.warming.report_if_busy();
+        }
         request_progress(&shard.context, writers.iter().map(|writer| &writer.storage));
         for writer in writers.iter().filter(|it| it.storage.needs_progress()) {
             shard.queue_poll(writer);

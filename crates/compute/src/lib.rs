@@ -47,6 +47,7 @@ mod thread_meter;
 mod uploader_progress;
 mod usage;
 mod wait_meter;
+mod warming;
 mod watchdog;
 mod writer_handle;
 

@@ -17,7 +17,7 @@ use tenure_protocol::page::{PageNumber, StartupImage};
 use tenure_protocol::{CatalogId, Lsn, NodeId, Peer, SqlError, SqlState};
 use tenure_rpc::{Backoff, ClientPool, ClusterSecret, RpcError};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::writer_handle::WriterHandle;
 
@@ -26,6 +26,9 @@ use crate::writer_handle::WriterHandle;
 const HEDGE_LATENCY_FACTOR: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The delay is at least this if the preferred page server answers and has the log. It then waits for the
+/// object store, where the other would only repeat its requests.
+const STORE_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a failover waits for a page server to say how much of the log it has.
 const LOG_END_TIMEOUT: Duration = Duration::from_secs(1);
@@ -181,7 +184,7 @@ impl PageClient {
             class: ReadClass::Prefetch,
         };
         let peers = writer.get_page_servers().into_iter();
-        let peer = peers.min_by_key(|peer| self.suspects.borrow().contains(&peer.id));
+        let peer = peers.min_by_key(|peer| self.rank_peer(peer));
         let peer = peer.ok_or(ReadError::NoPageServer)?;
         let response = self.call(&peer, &request, CALL_TIMEOUT).await?;
         extract_pages(response, &prefetch.page_numbers)
@@ -249,6 +252,41 @@ impl PageClient {
         }
     }
 
+    /// The lowest rank is asked first.
+    fn rank_peer(&self, peer: &Peer) -> (bool, bool) {
+        (
+            !self.links.is_responsive(&peer.id),
+            self.suspects.borrow().contains(&peer.id),
+        )
+    }
+
+    async fn wait_before_hedge(&self, peer: &Peer, request: &PageServerRequest, delay: Duration) {
+        let started_at = Instant::now();
+        sleep(delay / 2).await;
+        let is_waiting_for_store = match request {
+            PageServerRequest::GetPages {
+                source,
+                last_written_lsn,
+                ..
+            } if delay < STORE_HEDGE_DELAY => {
+                let request = PageServerRequest::GetProgress(vec![source.clone()]);
+                let call = Box::pin(self.call(peer, &request, CALL_TIMEOUT));
+                matches!(timeout(delay / 2, call).await, Ok(Ok(PageServerResponse::Progress(reports)))
+                    if reports.first().is_some_and(|it| it.ingested_lsn >= *last_written_lsn))
+            }
+            _ => false,
+        };
+        sleep_until(
+            started_at
+                + if is_waiting_for_store {
+                    STORE_HEDGE_DELAY
+                } else {
+                    delay
+                },
+        )
+        .await;
+    }
+
     async fn read_hedged(
         &self,
         mut peers: Vec<Peer>,
@@ -257,18 +295,21 @@ impl PageClient {
         if peers.is_empty() {
             return Err(ReadError::NoPageServer);
         }
-        peers.sort_by_key(|peer| self.suspects.borrow().contains(&peer.id));
+        peers.sort_by_key(|peer| self.rank_peer(peer));
         let usual_latency = match request {
             PageServerRequest::GetStartupImage { .. } => &self.wake_latency,
             _ => &self.miss_latency,
         };
         let hedge_delay =
             (usual_latency.get() * HEDGE_LATENCY_FACTOR).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
-        let call_failed = &Notify::new();
+        let (call_failed, preferred_peer) = (&Notify::new(), &peers[0]);
         let calls = peers.iter().enumerate().map(|(index, peer)| {
             Box::pin(async move {
                 if index > 0 {
-                    let _ = tokio::time::timeout(hedge_delay, call_failed.notified()).await;
+                    tokio::select! {
+                        () = self.wait_before_hedge(preferred_peer, request, hedge_delay) => {}
+                        () = call_failed.notified() => {}
+                    }
                 }
                 // Timing the call and not the read keeps a silent page server out of the average.
                 let sent_at = Instant::now();

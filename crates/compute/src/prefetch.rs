@@ -14,13 +14,17 @@ use std::time::Duration;
 use tenure_engine::{Database, Prefetch};
 use tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber, StartupImage};
+use tenure_rpc::Backoff;
 
 use crate::context::ShardContext;
+use crate::page_client::ReadError;
 use crate::writer_handle::WriterHandle;
 
 /// An indexed read and a write need no more.
 const FREE_MISS_COUNT: usize = 8;
 const MIN_RUNNING_REQUEST_COUNT: usize = 4;
+/// A larger fetch is that of a scan or of many lookups, which read ahead by themselves.
+const MAX_COUNTED_FETCH_SIZE: usize = 32;
 const PAGES_PER_MISS: usize = 128;
 /// Limits all prefetches of a shard to 100 MB/s, which takes about a fifth of its thread.
 const TIME_PER_PAGE: Duration = Duration::from_micros(40);
@@ -28,6 +32,7 @@ const TIME_PER_PAGE: Duration = Duration::from_micros(40);
 const MAX_RUNNING_READ_COUNT: usize = 4;
 /// Arbitrary pages are worth reading only if the database is at most this multiple of the cache.
 const MAX_SWEPT_SIZE_FACTOR: usize = 2;
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(10));
 
 pub struct Prefetcher {
     context: Rc<ShardContext>,
@@ -56,15 +61,14 @@ impl Prefetcher {
         self.candidates.replace(Some(Box::new(candidates)));
     }
 
-    /// Counts a fetch of `page_count` pages. A longer one is a scan, which has its own read-ahead.
     pub fn record_fetch(self: &Rc<Self>, page_count: usize) {
         let is_busy =
             |engine: Database| engine.count_running_requests() >= MIN_RUNNING_REQUEST_COUNT;
-        if page_count == 1
+        if page_count <= MAX_COUNTED_FETCH_SIZE
             && self.candidates.borrow().is_some()
             && self.writer.get_engine().is_some_and(is_busy)
         {
-            self.miss_count.update(|count| count + 1);
+            self.miss_count.update(|count| count + page_count);
             self.start_reads();
         }
     }
@@ -96,31 +100,44 @@ impl Prefetcher {
     }
 }
 
-/// A failed read is not repeated: a statement that needs one of its pages fetches that page.
-async fn run_read(prefetcher: Rc<Prefetcher>, prefetch: Prefetch) {
+async fn run_read(prefetcher: Rc<Prefetcher>, mut prefetch: Prefetch) {
     let (context, writer) = (&prefetcher.context, &prefetcher.writer);
+    let mut backoff = RETRY_BACKOFF;
+    while let Err(error) = fetch_and_cache_pages(context, writer, &prefetch).await {
+        tracing::debug!(database = %writer.database, %error, "a prefetch failed");
+        backoff.wait().await;
+        let page_numbers = prefetch.page_numbers.into_iter();
+        match (writer.get_engine())
+            .and_then(|it| it.plan_prefetch(page_numbers, MAX_PAGES_PER_REQUEST))
+        {
+            Some(remainder) => prefetch = remainder,
+            None => break,
+        }
+    }
+    prefetcher.running_read_count.update(|count| count - 1);
+    prefetcher.start_reads();
+}
+
+async fn fetch_and_cache_pages(
+    context: &ShardContext,
+    writer: &WriterHandle,
+    prefetch: &Prefetch,
+) -> Result<(), ReadError> {
     let page_count = prefetch.page_numbers.len() as u32;
     let now = context.scheduler.get_time();
     let start_time = context.next_prefetch_at.get().max(now);
     (context.next_prefetch_at).set(start_time + TIME_PER_PAGE * page_count);
     tokio::time::sleep(start_time - now).await;
     if writer.is_engine_closed() {
-        return;
+        return Ok(());
     }
-    match context.pages.prefetch_pages(writer, &prefetch).await {
-        Ok(pages) => {
-            metrics::counter!("tenure_compute_prefetched_pages_total")
-                .increment(pages.len() as u64);
-            let engine = writer.get_engine();
-            if let Some(Err(error)) = engine.map(|it| it.complete_prefetch(&prefetch, &pages)) {
-                tracing::warn!(database = %writer.database, %error, "cannot cache prefetched pages");
-            }
-        }
-        Err(error) => tracing::debug!(database = %writer.database, %error, "a prefetch failed"),
+    let pages = context.pages.prefetch_pages(writer, prefetch).await?;
+    metrics::counter!("tenure_compute_prefetched_pages_total").increment(pages.len() as u64);
+    if let Some(Err(error)) = (writer.get_engine()).map(|it| it.complete_prefetch(prefetch, &pages))
+    {
+        tracing::warn!(database = %writer.database, %error, "cannot cache prefetched pages");
     }
-
-    prefetcher.running_read_count.update(|count| count - 1);
-    prefetcher.start_reads();
+    Ok(())
 }
 
 fn iter_candidates(

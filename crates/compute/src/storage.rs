@@ -27,6 +27,7 @@ use crate::load::LoadMeter;
 use crate::pacer::Pacer;
 use crate::prefetch::Prefetcher;
 use crate::uploader_progress::UploaderProgress;
+use crate::warming::Warming;
 use crate::writer_handle::WriterHandle;
 
 /// Writes wait while a majority of acceptors lacks this much of the log.
@@ -44,6 +45,7 @@ pub struct WriterStorage {
     pub load_meter: LoadMeter,
     pub subscriber: RefCell<Option<Rc<dyn RecordSubscriber>>>,
     prefetcher: Rc<Prefetcher>,
+    pub warming: Rc<Warming>,
     pacer: RefCell<Pacer>,
     uploader_progress: Cell<UploaderProgress>,
     backlog_failures: RefCell<FailureTracker>,
@@ -63,6 +65,7 @@ impl WriterStorage {
             backlog_failures: operator.track_failures("accept writes").into(),
             subscriber: RefCell::default(),
             prefetcher: Prefetcher::new(context, writer),
+            warming: Warming::start(context, writer),
             capacity_waiters: RefCell::default(),
         }
     }
@@ -162,6 +165,7 @@ impl Storage for WriterStorage {
     ) -> LocalBoxFuture<'static, Result<Vec<Bytes>, SqlError>> {
         self.context.scheduler.coalescing.suspend_coalescing();
         self.load_meter.record_fetch(page_numbers.len());
+        self.warming.record_fetch();
         let (context, writer) = (Rc::clone(&self.context), Rc::clone(&self.writer));
         let prefetcher = Rc::clone(&self.prefetcher);
         Box::pin(async move {

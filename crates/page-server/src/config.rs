@@ -35,7 +35,7 @@ pub struct Config {
     pub wait_timeout: Duration,
     /// A feed that is silent for this long while a request needs it moves to the next acceptor.
     pub stall_timeout: Duration,
-    /// The most reads that use storage at once.
+    /// The most reads that use the caches at once.
     pub max_running_read_count: usize,
     /// The most reads of one class that wait for their turn.
     pub max_queued_read_count: usize,

@@ -23,6 +23,7 @@ use crate::write_exchange::WriteExchange;
 const MAX_UPLOAD_COUNT: usize = 16;
 const MAX_SMALL_COMPACTION_COUNT: usize = 4;
 const MAX_LARGE_COMPACTION_COUNT: usize = 2;
+const MAX_QUIET_LOAD_COUNT: usize = 8;
 
 #[derive(Debug)]
 pub struct Context {
@@ -30,6 +31,8 @@ pub struct Context {
     pub owner: StoreOwner,
     pub shutdown: Shutdown,
     pub storage: Arc<Storage>,
+    /// Reads only from the caches.
+    pub cached_storage: Arc<Storage>,
     pub feed: Feed,
     pub validator: Validator,
     pub verifier: Verifier,
@@ -69,6 +72,8 @@ impl Shutdown {
 pub struct Permits {
     pub index_loads: BackgroundQueue,
     pub quiet_uploads: BackgroundQueue,
+    /// For the parts that quiet databases load into the disk cache.
+    pub quiet_loads: Semaphore,
     pub uploads: Semaphore,
     pub small_compactions: Semaphore,
     pub large_compactions: Semaphore,
@@ -79,6 +84,7 @@ impl Default for Permits {
         Self {
             index_loads: BackgroundQueue::default(),
             quiet_uploads: BackgroundQueue::default(),
+            quiet_loads: Semaphore::new(MAX_QUIET_LOAD_COUNT),
             uploads: Semaphore::new(MAX_UPLOAD_COUNT),
             small_compactions: Semaphore::new(MAX_SMALL_COMPACTION_COUNT),
             large_compactions: Semaphore::new(MAX_LARGE_COMPACTION_COUNT),

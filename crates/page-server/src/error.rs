@@ -159,6 +159,8 @@ pub enum StorageError {
     IndexConflict,
     #[error("a request to the object store timed out")]
     Timeout,
+    #[error("a block is not cached")]
+    NotCached,
     #[error("the task was cancelled")]
     Cancelled,
 }

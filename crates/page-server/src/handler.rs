@@ -19,12 +19,12 @@ use crate::feed::Feed;
 use crate::ownership::OwnerObject;
 use crate::policy::Cutoff;
 use crate::read_ahead::ReadAhead;
-use crate::reads::ReadTarget;
+use crate::reads::{ReadSchedulers, ReadTarget};
 use crate::registry::{DatabaseGuard, Registry, open_database};
-use crate::scheduler::Scheduler;
+
 use crate::snapshot::Snapshot;
 use crate::startup_image::build_startup_image;
-use crate::storage::BundleId;
+use crate::storage::{BundleId, Storage, StoreAccess};
 use crate::ticks::run_ticks;
 use crate::validator::Validator;
 use crate::verifier::Verifier;
@@ -33,12 +33,13 @@ use crate::{PageServer, StorageError};
 
 /// A collection may have to delete thousands of objects.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(25);
+const TYPICAL_STARTUP_PAGE_COUNT: usize = 32;
 
 /// Clones share their state. Dropping the last one unloads every database.
 #[derive(Clone, Debug)]
 pub struct Handler {
     pub context: Arc<Context>,
-    pub scheduler: Scheduler,
+    pub schedulers: ReadSchedulers,
     _shutdown_sender: watch::Sender<()>,
 }
 
@@ -55,6 +56,7 @@ impl Handler {
             write_exchange,
             verifier: Verifier::new(node, &storage, owner),
             owner,
+            cached_storage: storage.with_store_access(StoreAccess::Denied),
             storage,
             shutdown,
             registry: Registry::default(),
@@ -71,7 +73,7 @@ impl Handler {
         tokio::spawn(bundles::maintain_bundles(Arc::clone(&context)));
         Self {
             context,
-            scheduler: server.scheduler.clone(),
+            schedulers: server.schedulers.clone(),
             _shutdown_sender: shutdown_sender,
         }
     }
@@ -97,8 +99,9 @@ impl Handler {
                     class: ReadClass::Wake,
                     min_lsn: lsn,
                     max_lsn: lsn,
+                    page_count: TYPICAL_STARTUP_PAGE_COUNT,
                 };
-                let read = |snapshot: Snapshot, lsn| async move {
+                let read = |snapshot: Arc<Snapshot>, storage: Arc<Storage>, lsn| async move {
                     if is_log_end
                         && let Err(error) = check_log_end(lsn, snapshot.memory.get_end_lsn())
                     {
@@ -107,7 +110,7 @@ impl Handler {
                     if lsn == Lsn::ZERO {
                         return Ok(Ok(StartupImage::default()));
                     }
-                    build_startup_image(&snapshot, storage, lsn).await.map(Ok)
+                    build_startup_image(&snapshot, &storage, lsn).await.map(Ok)
                 };
                 return self
                     .run_read(&target, read)
@@ -128,9 +131,10 @@ impl Handler {
                     class,
                     min_lsn: last_written_lsn.min(lsn),
                     max_lsn: lsn,
+                    page_count: page_numbers.len(),
                 };
                 return self
-                    .read_pages(target, &page_numbers)
+                    .read_pages(target, page_numbers)
                     .await
                     .map(PageServerResponse::Pages);
             }
@@ -144,10 +148,11 @@ impl Handler {
                     class: ReadClass::Prefetch,
                     min_lsn: max_lsn,
                     max_lsn,
+                    page_count: 0,
                 };
-                let read = |snapshot: Snapshot, lsn| async move {
+                let read = |snapshot: Arc<Snapshot>, storage: Arc<Storage>, lsn| async move {
                     snapshot
-                        .find_lsn(storage, &context.config, timestamp_us, lsn)
+                        .find_lsn(&storage, &context.config, timestamp_us, lsn)
                         .await
                 };
                 return self
@@ -166,6 +171,12 @@ impl Handler {
             }
             PageServerRequest::Preload(source) => {
                 drop(tokio::spawn(self.clone().preload_database(source)))
+            }
+            PageServerRequest::KeepWarm((source, is_busy)) => {
+                let database = open_database(context, &source);
+                if storage.client.is_remote() {
+                    database.keep_warm(is_busy);
+                }
             }
             PageServerRequest::Attach { source, generation } => {
                 self.open_for_upload(&source)?.attach(generation)?
@@ -409,6 +420,7 @@ fn is_read_only(request: &PageServerRequest) -> bool {
             | PageServerRequest::GetProgress(_)
             | PageServerRequest::SetWriterHints(..)
             | PageServerRequest::Preload(_)
+            | PageServerRequest::KeepWarm(_)
             | PageServerRequest::Detach { .. }
             | PageServerRequest::GetStoreUsage
     )

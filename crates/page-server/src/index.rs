@@ -44,8 +44,8 @@ pub struct Index {
     pub hot_pages: Vec<PageNumber>,
     pub layers: LayerSet,
     pub archive: Option<Archive>,
-    /// The pages of the startup image at the end LSN, if a `Flush` ended there. They follow the
-    /// other fields from version 2 on, so that a wake reads no layer.
+    /// The pages of the startup image at the end LSN, or none. They follow the other fields from
+    /// version 2 on, so that a wake or a failover reads no layer.
     #[serde(skip)]
     pub startup_pages: BTreeMap<PageNumber, Bytes>,
     /// Opaque bytes that one writer leaves for the next. They follow `startup_pages`.
@@ -111,6 +111,10 @@ impl Index {
     ) -> Result<Vec<Layer>, StorageError> {
         let mut stack = find_stack(&[&self.layers], lsn);
         if let (None, Some(archive)) = (&stack, &self.archive) {
+            // The cell would make this read wait for another's request.
+            if !archive.cached_layers.initialized() {
+                storage.check_store_access()?;
+            }
             let archived = archive
                 .cached_layers
                 .get_or_try_init(|| archive.fetch_layers(storage));

@@ -80,9 +80,16 @@ impl ReadAhead {
                 (window.index * WINDOW_SIZE + 1..=page_count).take(WINDOW_SIZE as usize);
             let page_numbers = Vec::from_iter(page_numbers);
             let pages = snapshot.read_pages(storage, &page_numbers, window.lsn);
-            Ok(pages.await?.into())
+            Ok::<Arc<[Bytes]>, StorageError>(pages.await?.into())
         };
-        self.0.get_or_insert_async(&window, read_window).await
+        if storage.check_store_access().is_ok() {
+            return self.0.get_or_insert_async(&window, read_window).await;
+        }
+        // It must not wait for another read of the window, which may be waiting for the store.
+        match self.0.get(&window) {
+            Some(pages) => Ok(pages),
+            None => (read_window.await).inspect(|pages| self.0.insert(window, Arc::clone(pages))),
+        }
     }
 
     /// `page_numbers` exist, and [`Window::detect_scan`] returned `first_window` for them.

@@ -1,20 +1,29 @@
 //! Runs a read: waits for ingest and for a turn, and starts over if its index becomes outdated.
+//!
+//! The first attempt uses only the caches. If that lacks a block, the read gives up its slot and all
+//! that it has read, and queues among those that need the store. So a cache hit never waits for the store.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tenure_protocol::Lsn;
+use tenure_node::LoadSource;
 use tenure_protocol::messages::page_server::{
     LogSource, MAX_PAGES_PER_REQUEST, PageServerError, ReadClass,
 };
+use tenure_protocol::messages::probe::NodeLoad;
 use tenure_protocol::page::PageNumber;
+use tenure_protocol::{DatabaseId, Lsn};
 use tokio::time::timeout;
 
-use crate::StorageError;
 use crate::handler::Handler;
 use crate::layer::tree::preload_tree;
 use crate::read_ahead::Window;
 use crate::registry::{open_database, open_database_at};
+use crate::scheduler::{Permit, Scheduler};
 use crate::snapshot::Snapshot;
+use crate::storage::{Storage, StoreAccess};
+use crate::{Config, StorageError};
 
 /// How often one read starts over because garbage collection deleted a layer under it.
 const MAX_READ_RETRY_COUNT: usize = 8;
@@ -22,6 +31,46 @@ const MAX_READ_RETRY_COUNT: usize = 8;
 const MAX_WAIT_COUNT: usize = 12;
 /// A database with this many records that are not in a layer is busy.
 const MIN_BUSY_RECORD_COUNT: u64 = 512;
+/// A read that needs the store costs one unit, and another for each multiple of this many pages.
+const PAGES_PER_COST: usize = 16;
+/// It bounds the blocks that those reads hold. A quarter is for one database.
+const MAX_UNCACHED_COST: usize = 1024;
+/// A read of this many pages gets its own task, since the calls of a connection share one.
+const MIN_SPAWNED_PAGE_COUNT: usize = 16;
+
+#[derive(Clone, Debug)]
+pub struct ReadSchedulers {
+    cached: Scheduler,
+    uncached: Scheduler,
+}
+
+impl ReadSchedulers {
+    pub fn new(config: &Config) -> Self {
+        let (slot_count, max_queued_count) =
+            (config.max_running_read_count, config.max_queued_read_count);
+        let cached = Scheduler::new(slot_count, slot_count.div_ceil(8), max_queued_count);
+        if let Some(reads_per_second) = config.max_reads_per_second {
+            cached.limit_rate(reads_per_second);
+        }
+        Self {
+            cached,
+            uncached: Scheduler::new(MAX_UNCACHED_COST, MAX_UNCACHED_COST / 4, max_queued_count),
+        }
+    }
+}
+
+/// The controller admits wakes against it.
+impl LoadSource for ReadSchedulers {
+    fn measure_load(&self) -> NodeLoad {
+        let count = self
+            .cached
+            .count_spare_reads()
+            .min(self.uncached.count_spare_reads());
+        NodeLoad::PageServer {
+            spare_read_count: count.try_into().unwrap_or(u32::MAX),
+        }
+    }
+}
 
 /// What a read needs from its snapshot.
 #[derive(Debug)]
@@ -31,6 +80,7 @@ pub struct ReadTarget {
     /// The read may use any LSN from `min_lsn` through `max_lsn`.
     pub min_lsn: Lsn,
     pub max_lsn: Lsn,
+    pub page_count: usize,
 }
 
 /// The startup image of a busy database is for a failover that many requests wait for.
@@ -45,6 +95,19 @@ impl Handler {
     pub(crate) async fn read_pages(
         &self,
         target: ReadTarget,
+        page_numbers: Vec<PageNumber>,
+    ) -> Result<Vec<Bytes>, PageServerError> {
+        if page_numbers.len() < MIN_SPAWNED_PAGE_COUNT {
+            return self.rebuild_pages(target, &page_numbers).await;
+        }
+        let handler = self.clone();
+        let read = tokio::spawn(async move { handler.rebuild_pages(target, &page_numbers).await });
+        read.await.map_err(StorageError::from)?
+    }
+
+    async fn rebuild_pages(
+        &self,
+        target: ReadTarget,
         page_numbers: &[PageNumber],
     ) -> Result<Vec<Bytes>, PageServerError> {
         if page_numbers.len() > MAX_PAGES_PER_REQUEST {
@@ -54,8 +117,9 @@ impl Handler {
             );
             return Err(PageServerError::InvalidRequest(message));
         }
-        let (storage, source, class) = (&self.context.storage, &target.source, target.class);
-        let read = |snapshot: Snapshot, lsn| async move {
+        let (source, class) = (&target.source, target.class);
+        let read = |snapshot: Arc<Snapshot>, storage: Arc<Storage>, lsn| async move {
+            let storage = &storage;
             let page_count = snapshot.read_commit(storage, lsn).await?.page_count;
             if let Some(number) = page_numbers
                 .iter()
@@ -74,7 +138,10 @@ impl Handler {
                     .await
                     .map(Ok);
             };
-            if let Some(window) = window.find_window_ahead(page_count) {
+            // Only the first attempt lacks access to the store.
+            if storage.check_store_access().is_err()
+                && let Some(window) = window.find_window_ahead(page_count)
+            {
                 tokio::spawn(self.clone().read_ahead(source.clone(), window, page_count));
             }
             let read_ahead = &self.context.read_ahead;
@@ -86,13 +153,16 @@ impl Handler {
 
     /// Loads the index and the top of each layer, so that a first miss reads only a leaf.
     pub(crate) async fn preload_database(self, source: LogSource) -> Option<()> {
-        let (storage, wait_timeout) = (&self.context.storage, self.context.config.wait_timeout);
+        let wait_timeout = self.context.config.wait_timeout;
         let database = open_database(&self.context, &source);
         let snapshot = database
             .wait_for_snapshot(Lsn::ZERO, wait_timeout)
             .await
             .ok()?;
-        let _permit = self.scheduler.try_start_optional_read(database.id)?;
+        (!self.schedulers.cached.is_throttled()).then_some(())?;
+        let _permit = (self.schedulers.uncached).try_start_optional_read(database.id)?;
+        let store_access = StoreAccess::Scheduled(database.id, ReadClass::Wake);
+        let storage = &self.context.storage.with_store_access(store_access);
         let stack = snapshot.index.get_stack().ok()?.into_iter();
         let reads =
             stack.filter_map(|layer| Some(preload_tree(storage, layer.object, layer.page_tree?)));
@@ -109,11 +179,12 @@ impl Handler {
             class: ReadClass::Prefetch,
             min_lsn: window.get_lsn(),
             max_lsn: window.get_lsn(),
+            page_count: MAX_PAGES_PER_REQUEST,
         };
-        let (storage, read_ahead) = (&self.context.storage, &self.context.read_ahead);
-        let read = |snapshot, _| async move {
+        let read_ahead = &self.context.read_ahead;
+        let read = |snapshot: Arc<Snapshot>, storage: Arc<Storage>, _| async move {
             read_ahead
-                .load_window(&snapshot, storage, window, page_count)
+                .load_window(&snapshot, &storage, window, page_count)
                 .await
         };
         let _ = self.run_read(&target, read).await;
@@ -134,11 +205,25 @@ impl Handler {
         None
     }
 
+    async fn wait_for_turn(
+        &self,
+        scheduler: &Scheduler,
+        database: DatabaseId,
+        class: ReadClass,
+        cost: usize,
+    ) -> Result<Permit, PageServerError> {
+        let permit = scheduler.request_permit(database, class, cost)?;
+        match timeout(self.context.config.wait_timeout, permit).await {
+            Ok(Ok(permit)) => Ok(permit),
+            _ => Err(PageServerError::Overloaded),
+        }
+    }
+
     /// Waits for ingest and for a turn, then calls `read` with a snapshot and the LSN to read at.
     pub(crate) async fn run_read<T, F: Future<Output = Result<T, StorageError>>>(
         &self,
         target: &ReadTarget,
-        read: impl Fn(Snapshot, Lsn) -> F,
+        read: impl Fn(Arc<Snapshot>, Arc<Storage>, Lsn) -> F,
     ) -> Result<T, PageServerError> {
         let wait_timeout = self.context.config.wait_timeout;
         let database = open_database_at(&self.context, &target.source, Some(target.min_lsn));
@@ -168,17 +253,27 @@ impl Handler {
                 target.class,
                 lsn.0.saturating_sub(snapshot.index.get_end_lsn().0),
             );
-            let permit = timeout(
-                wait_timeout,
-                self.scheduler.request_permit(database.id, class)?,
-            )
-            .await;
-            let Ok(Ok(permit)) = permit else {
-                return Err(PageServerError::Overloaded);
-            };
+            let (snapshot, ReadSchedulers { cached, uncached }) =
+                (Arc::new(snapshot), &self.schedulers);
+            let permit = self.wait_for_turn(cached, database.id, class, 1).await?;
             permit.wait_for_throttle().await;
-            let result = self.run_while_receiving(read(snapshot, lsn)).await;
+            let storage = Arc::clone(&self.context.cached_storage);
+            let mut result = match snapshot.tail {
+                // It reads from an acceptor.
+                Some(_) => Some(Err(StorageError::NotCached)),
+                None => Some(read(Arc::clone(&snapshot), storage, lsn).await),
+            };
             drop(permit);
+            if let Some(Err(StorageError::NotCached)) = result {
+                metrics::counter!("tenure_page_server_uncached_reads_total").increment(1);
+                let cost = 1 + target.page_count / PAGES_PER_COST;
+                let _permit = self
+                    .wait_for_turn(uncached, database.id, class, cost)
+                    .await?;
+                let store_access = StoreAccess::Scheduled(database.id, class);
+                let storage = self.context.storage.with_store_access(store_access);
+                result = Box::pin(self.run_while_receiving(read(snapshot, storage, lsn))).await;
+            }
             let error = match result {
                 Some(Ok(value)) => return Ok(value),
                 Some(Err(error)) => error,

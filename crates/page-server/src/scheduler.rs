@@ -1,8 +1,8 @@
-//! Decides which waiting read uses storage next.
+//! Decides which waiting read or request runs next.
 //!
-//! Misses go first, then mostly wakes, and databases take turns within a class. One database
-//! gets at most an eighth of the running slots and of a queue, so its slow or numerous reads leave
-//! room for the others. The controller admits wakes against the spare capacity reported here.
+//! Misses go first, then wakes, and databases take turns within a class. Prefetches get a fixed share
+//! beside them. One database gets only a part of the capacity and of a queue, so its slow or numerous
+//! reads leave room for the others.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
@@ -10,18 +10,17 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tenure_node::LoadSource;
 use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::page_server::{PageServerError, ReadClass};
-use tenure_protocol::messages::probe::NodeLoad;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::capacity::{Throttle, ThroughputMeter};
 
-const DATABASE_SHARE_DIVISOR: usize = 8;
-/// Only a busy database prefetches, and its clients wait until its cache is warm.
-const MAX_WAKES_PER_PREFETCH: usize = 3;
+const QUEUE_SHARE_DIVISOR: usize = 8;
+/// Only a busy database prefetches, and its clients wait until its cache is warm. So no more than
+/// this many others overtake the next prefetch.
+const MAX_OVERTAKE_COUNT: usize = 3;
 /// A throttled read waits in its slot, ahead of any more urgent one that arrives later. So there is
 /// only one slot for this many reads a second.
 const THROTTLED_READS_PER_SLOT: usize = 20;
@@ -29,24 +28,31 @@ const THROTTLED_READS_PER_SLOT: usize = 20;
 #[derive(Clone, Debug)]
 pub struct Scheduler(Arc<Mutex<Queues>>);
 
-/// One running slot, which is released on drop.
+/// A part of the capacity, which is released on drop.
 #[derive(Debug)]
-pub struct ReadPermit {
+pub struct Permit {
     scheduler: Scheduler,
     database: DatabaseId,
+    cost: usize,
 }
 
-type Waiter = oneshot::Sender<ReadPermit>;
+#[derive(Debug)]
+struct Waiter {
+    sender: oneshot::Sender<Permit>,
+    cost: usize,
+}
 
+/// Work starts while the running cost is below its limit, so the last one may exceed that.
 #[derive(Debug)]
 struct Queues {
-    max_running_count: usize,
+    max_cost: usize,
+    max_database_cost: usize,
     max_queued_count: usize,
-    running_count: usize,
-    running_counts: FxHashMap<DatabaseId, usize>,
+    running_cost: usize,
+    running_costs: FxHashMap<DatabaseId, usize>,
     /// Indexed by [`ReadClass`].
     classes: [ClassQueue; 3],
-    wake_count_since_prefetch: usize,
+    overtake_count: usize,
     meter: ThroughputMeter,
     throttle: Option<Throttle>,
 }
@@ -80,33 +86,32 @@ impl ClassQueue {
 }
 
 impl Queues {
-    fn occupy_slot(&mut self, database: DatabaseId) {
-        self.running_count += 1;
-        *self.running_counts.entry(database).or_default() += 1;
+    fn add_running_cost(&mut self, database: DatabaseId, cost: usize) {
+        self.running_cost += cost;
+        *self.running_costs.entry(database).or_default() += cost;
     }
 
-    fn start_next_read(&mut self) -> Option<(DatabaseId, Waiter)> {
-        let max_database_count = self.max_running_count.div_ceil(DATABASE_SHARE_DIVISOR);
-        while self.running_count < self.max_running_count {
+    fn start_next_waiter(&mut self) -> Option<(DatabaseId, Waiter)> {
+        while self.running_cost < self.max_cost {
             let has_slot = |database: &_| {
-                self.running_counts
-                    .get(database)
-                    .is_none_or(|count| *count < max_database_count)
+                (self.running_costs.get(database)).is_none_or(|cost| *cost < self.max_database_cost)
             };
-            let classes = match self.wake_count_since_prefetch < MAX_WAKES_PER_PREFETCH {
+            let classes = match self.overtake_count < MAX_OVERTAKE_COUNT {
                 true => [ReadClass::Miss, ReadClass::Wake, ReadClass::Prefetch],
-                false => [ReadClass::Miss, ReadClass::Prefetch, ReadClass::Wake],
+                false => [ReadClass::Prefetch, ReadClass::Miss, ReadClass::Wake],
             };
             let (class, (database, waiter)) = classes.into_iter().find_map(|class| {
                 Some((class, self.classes[class as usize].pop_waiter(has_slot)?))
             })?;
-            match class {
-                ReadClass::Miss => {}
-                ReadClass::Wake => self.wake_count_since_prefetch += 1,
-                ReadClass::Prefetch => self.wake_count_since_prefetch = 0,
-            }
-            if !waiter.is_closed() {
-                self.occupy_slot(database);
+            let has_overtaken = class != ReadClass::Prefetch
+                && self.classes[ReadClass::Prefetch as usize].queued_count > 0;
+            self.overtake_count = if has_overtaken {
+                self.overtake_count + 1
+            } else {
+                0
+            };
+            if !waiter.sender.is_closed() {
+                self.add_running_cost(database, waiter.cost);
                 return Some((database, waiter));
             }
         }
@@ -115,14 +120,15 @@ impl Queues {
 }
 
 impl Scheduler {
-    pub fn new(max_running_count: usize, max_queued_count: usize) -> Self {
+    pub fn new(max_cost: usize, max_database_cost: usize, max_queued_count: usize) -> Self {
         Self(Arc::new(Mutex::new(Queues {
-            max_running_count,
+            max_cost,
+            max_database_cost,
             max_queued_count,
-            running_count: 0,
-            running_counts: FxHashMap::default(),
+            running_cost: 0,
+            running_costs: FxHashMap::default(),
             classes: Default::default(),
-            wake_count_since_prefetch: 0,
+            overtake_count: 0,
             meter: ThroughputMeter::new(Instant::now()),
             throttle: None,
         })))
@@ -131,78 +137,92 @@ impl Scheduler {
     pub fn limit_rate(&self, reads_per_second: NonZeroU32) {
         let mut queues = self.0.lock();
         let slot_count = (reads_per_second.get() as usize).div_ceil(THROTTLED_READS_PER_SLOT);
-        queues.max_running_count = queues.max_running_count.min(slot_count);
+        if slot_count < queues.max_cost {
+            queues.max_database_cost =
+                (queues.max_database_cost * slot_count).div_ceil(queues.max_cost);
+            queues.max_cost = slot_count;
+        }
         queues.throttle = Some(Throttle::new(reads_per_second, Instant::now()));
     }
 
-    /// Queues a read. Dropping the receiver withdraws it.
+    pub fn is_throttled(&self) -> bool {
+        self.0.lock().throttle.is_some()
+    }
+
+    /// Queues for `cost` units of the capacity. Dropping the receiver withdraws the request.
     pub fn request_permit(
         &self,
         database: DatabaseId,
         class: ReadClass,
-    ) -> Result<oneshot::Receiver<ReadPermit>, PageServerError> {
-        let (waiter, permit) = oneshot::channel();
+        cost: usize,
+    ) -> Result<oneshot::Receiver<Permit>, PageServerError> {
+        let (sender, permit) = oneshot::channel();
         {
             let mut queues = self.0.lock();
             let max_queued_count = queues.max_queued_count;
             let queue = &mut queues.classes[class as usize];
             let database_count = queue.waiters.get(&database).map_or(0, VecDeque::len);
             if queue.queued_count >= max_queued_count
-                || database_count >= max_queued_count.div_ceil(DATABASE_SHARE_DIVISOR)
+                || database_count >= max_queued_count.div_ceil(QUEUE_SHARE_DIVISOR)
             {
                 return Err(PageServerError::Overloaded);
             }
             if database_count == 0 {
                 queue.rotation.push_back(database);
             }
-            queue.waiters.entry(database).or_default().push_back(waiter);
+            let waiters = queue.waiters.entry(database).or_default();
+            waiters.push_back(Waiter { sender, cost });
             queue.queued_count += 1;
         }
-        self.grant_next_permit();
+        self.grant_permits();
         Ok(permit)
     }
 
-    /// Grants a slot only while half of them are free and no rate limit applies.
-    pub fn try_start_optional_read(&self, database: DatabaseId) -> Option<ReadPermit> {
-        let mut queues = self.0.lock();
-        (queues.throttle.is_none() && queues.running_count < queues.max_running_count / 2).then(
-            || {
-                queues.occupy_slot(database);
-                ReadPermit {
-                    scheduler: self.clone(),
-                    database,
-                }
-            },
-        )
+    /// Returns `None` at once if the queue is full.
+    pub async fn wait_for_permit(
+        &self,
+        database: DatabaseId,
+        class: ReadClass,
+        cost: usize,
+    ) -> Option<Permit> {
+        self.request_permit(database, class, cost).ok()?.await.ok()
     }
 
-    /// One new waiter or one released slot lets at most one read start.
-    fn grant_next_permit(&self) {
-        let next_read = self.0.lock().start_next_read();
-        if let Some((database, waiter)) = next_read {
-            // If the receiver has just been dropped, dropping the permit passes the slot on.
-            let _ = waiter.send(ReadPermit {
-                scheduler: self.clone(),
-                database,
-            });
-        }
-    }
-}
-
-impl LoadSource for Scheduler {
-    fn measure_load(&self) -> NodeLoad {
+    /// Grants one unit only while half of the capacity is free.
+    pub fn try_start_optional_read(&self, database: DatabaseId) -> Option<Permit> {
         let mut queues = self.0.lock();
-        let capacity =
-            queues.max_running_count + queues.meter.get_recent_read_count(Instant::now());
+        (queues.running_cost < queues.max_cost / 2).then(|| {
+            queues.add_running_cost(database, 1);
+            self.create_permit(database, 1)
+        })
+    }
+
+    /// Returns how many more reads could finish soon, if each costs one unit.
+    pub fn count_spare_reads(&self) -> usize {
+        let mut queues = self.0.lock();
+        let capacity = queues.max_cost + queues.meter.get_recent_read_count(Instant::now());
         let queued_count: usize = queues.classes.iter().map(|class| class.queued_count).sum();
-        let spare_read_count = capacity.saturating_sub(queues.running_count + queued_count);
-        NodeLoad::PageServer {
-            spare_read_count: spare_read_count.try_into().unwrap_or(u32::MAX),
+        capacity.saturating_sub(queues.running_cost + queued_count)
+    }
+
+    fn create_permit(&self, database: DatabaseId, cost: usize) -> Permit {
+        Permit {
+            scheduler: self.clone(),
+            database,
+            cost,
+        }
+    }
+
+    fn grant_permits(&self) {
+        let start_next_waiter = || self.0.lock().start_next_waiter();
+        while let Some((database, Waiter { sender, cost })) = start_next_waiter() {
+            // If the receiver has just been dropped, dropping the permit passes it on.
+            let _ = sender.send(self.create_permit(database, cost));
         }
     }
 }
 
-impl ReadPermit {
+impl Permit {
     pub async fn wait_for_throttle(&self) {
         let start_time = (self.scheduler.0.lock().throttle.as_mut())
             .map(|throttle| throttle.reserve_start_time(Instant::now()));
@@ -212,17 +232,19 @@ impl ReadPermit {
     }
 }
 
-impl Drop for ReadPermit {
+impl Drop for Permit {
     fn drop(&mut self) {
         {
             let mut queues = self.scheduler.0.lock();
-            queues.running_count -= 1;
+            queues.running_cost -= self.cost;
             queues.meter.record_read(Instant::now());
-            if let Some(count @ 2..) = queues.running_counts.remove(&self.database) {
-                queues.running_counts.insert(self.database, count - 1);
+            if let Some(cost) = queues.running_costs.remove(&self.database)
+                && cost > self.cost
+            {
+                queues.running_costs.insert(self.database, cost - self.cost);
             }
         }
-        self.scheduler.grant_next_permit();
+        self.scheduler.grant_permits();
     }
 }
 

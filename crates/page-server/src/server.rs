@@ -20,7 +20,7 @@ use tokio::sync::{Mutex, MutexGuard, watch};
 
 use crate::handler::Handler;
 use crate::ingested_commits::IngestedCommits;
-use crate::scheduler::Scheduler;
+use crate::reads::ReadSchedulers;
 use crate::storage::Storage;
 use crate::store_copies::{PeerFilter, check_store_is_shared};
 use crate::{Config, Error, StorageError};
@@ -33,7 +33,7 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 pub struct PageServer {
     pub(crate) node: Node,
     pub(crate) config: Config,
-    pub(crate) scheduler: Scheduler,
+    pub(crate) schedulers: ReadSchedulers,
     /// It accepts any owner.
     pub(crate) storage: Arc<Storage>,
     /// The handler for the last owner that the store was seen to have.
@@ -53,16 +53,13 @@ impl PageServer {
         data_directory: &Path,
         config: Config,
     ) -> Result<Arc<Self>, Error> {
-        let scheduler = Scheduler::new(config.max_running_read_count, config.max_queued_read_count);
-        if let Some(reads_per_second) = config.max_reads_per_second {
-            scheduler.limit_rate(reads_per_second);
-        }
-        node.set_load_source(Arc::new(scheduler.clone()));
+        let schedulers = ReadSchedulers::new(&config);
+        node.set_load_source(Arc::new(schedulers.clone()));
         Ok(Arc::new(Self {
             node: node.clone(),
             storage: Storage::open(object_store, data_directory, &config)?,
             config,
-            scheduler,
+            schedulers,
             handler: watch::Sender::default(),
             described_at: parking_lot::Mutex::default(),
             ingested_commits: IngestedCommits::default(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tenure_protocol::Lsn;
-use tenure_protocol::page::{PAGE_SIZE, PageNumber, ZERO_PAGE};
+use tenure_protocol::page::{Page, PageNumber, ZERO_PAGE};
 use tenure_protocol::record::{Base, PageDelta};
 
 use crate::StorageError;
@@ -87,11 +87,21 @@ impl Snapshot {
         if !is_committed(stack_lsn) {
             stack.truncate(split_pending_layers(&stack).0.len());
         }
-        stack.retain(|layer| layer.may_have_pages(&distinct_numbers));
+        let has_startup_pages =
+            lsn >= self.index.get_end_lsn() && self.index.get_pending_layers().is_empty();
+        let get_startup_page = |number: &_| {
+            self.index
+                .startup_pages
+                .get(number)
+                .filter(|_| has_startup_pages)
+        };
+        let mut layer_numbers = distinct_numbers.clone();
+        layer_numbers.retain(|number| get_startup_page(number).is_none());
+        stack.retain(|layer| !layer_numbers.is_empty() && layer.may_have_pages(&layer_numbers));
         // Reading all layers at once costs the latency of one, at the price of some unused blocks.
         let reads = stack
             .iter()
-            .map(|layer| layer.read_chains(storage, &distinct_numbers, lsn));
+            .map(|layer| layer.read_chains(storage, &layer_numbers, lsn));
         let layer_chains = try_join_all(reads).await?;
         let memory_chains = self
             .memory
@@ -102,18 +112,22 @@ impl Snapshot {
         let mut chain = Vec::new();
         for (index, &page_number) in distinct_numbers.iter().enumerate() {
             chain.clear();
-            for delta in layer_chains
-                .iter()
-                .flat_map(|chains| iter_deltas(&chains[index]))
-            {
-                chain.push(delta?);
+            if let Ok(layer_index) = layer_numbers.binary_search(&page_number) {
+                for delta in layer_chains
+                    .iter()
+                    .flat_map(|chains| iter_deltas(&chains[layer_index]))
+                {
+                    chain.push(delta?);
+                }
             }
+            let base = get_startup_page(&page_number);
             chain.extend(&memory_chains[index]);
             let is_new = chain.is_empty()
+                && base.is_none()
                 && tail.is_some_and(|it| it.may_change_page(page_number, &tail_lsns));
             pages.push(match is_new {
                 true => Box::new(ZERO_PAGE),
-                false => rebuild_page(page_number, &chain)?,
+                false => rebuild_page(page_number, base, &chain)?,
             });
         }
         if let Some(tail) = tail {
@@ -127,19 +141,26 @@ impl Snapshot {
     }
 }
 
+/// `chain` applies to `base`. Without that, it must have an image.
 fn rebuild_page(
     page_number: PageNumber,
+    base: Option<&Bytes>,
     chain: &[PageDelta<'_>],
-) -> Result<Box<[u8; PAGE_SIZE]>, StorageError> {
-    let Some(image_index) = chain.iter().rposition(|delta| delta.base == Base::Zero) else {
-        return Err(StorageError::Corrupt(format!(
-            "the delta chain of page {page_number}"
-        )));
+) -> Result<Box<Page>, StorageError> {
+    let image_index = chain.iter().rposition(|delta| delta.base == Base::Zero);
+    let (mut page, chain) = match (
+        image_index,
+        base.and_then(|it| <&Page>::try_from(&**it).ok()),
+    ) {
+        (Some(index), _) => (Box::new(ZERO_PAGE), &chain[index..]),
+        (None, Some(base)) => (Box::new(*base), chain),
+        (None, None) => {
+            return Err(StorageError::Corrupt(format!(
+                "the delta chain of page {page_number}"
+            )));
+        }
     };
-    let mut page = Box::new(ZERO_PAGE);
-    chain[image_index..]
-        .iter()
-        .try_for_each(|delta| delta.apply(&mut page))?;
-    chain[chain.len() - 1].verify(&page)?;
+    chain.iter().try_for_each(|delta| delta.apply(&mut page))?;
+    chain.last().map(|delta| delta.verify(&page)).transpose()?;
     Ok(page)
 }

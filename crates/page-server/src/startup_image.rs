@@ -4,7 +4,6 @@
 //! The choice is only a hint, so a page that does not parse as SQLite's format contributes nothing.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use tenure_protocol::Lsn;
@@ -13,7 +12,6 @@ use tenure_protocol::schema_pages::SchemaReferences;
 
 use crate::StorageError;
 use crate::index::{Index, collect_hot_pages};
-use crate::memory::MemoryLayer;
 use crate::snapshot::Snapshot;
 use crate::storage::Storage;
 
@@ -32,10 +30,11 @@ pub async fn build_startup_image(
     lsn: Lsn,
 ) -> Result<StartupImage, StorageError> {
     let mut builder = ImageBuilder::start(snapshot, storage, lsn).await?;
-    if lsn == snapshot.index.get_end_lsn() {
-        builder.pages = snapshot.index.startup_pages.clone();
+    if lsn >= snapshot.index.get_end_lsn() {
+        let stored_numbers = snapshot.index.startup_pages.keys().copied();
+        builder.add_pages(stored_numbers.collect()).await?;
     }
-    builder.add_schema_and_hot_pages().await?;
+    builder.add_schema_and_hot_pages(&snapshot.index).await?;
     let ImageBuilder {
         page_count, pages, ..
     } = builder;
@@ -59,13 +58,15 @@ pub async fn build_startup_image(
     })
 }
 
-/// Returns the pages to store in `index`. No client waits, so there is time for interior pages.
-pub async fn read_startup_pages(index: &Index, storage: &Storage) -> Result<Pages, StorageError> {
-    let (lsn, mut memory) = (index.get_end_lsn(), MemoryLayer::default());
-    memory.set_start_lsn(lsn);
-    let snapshot = Snapshot::new(Arc::new(index.clone()), memory);
-    let mut builder = ImageBuilder::start(&snapshot, storage, lsn).await?;
-    let root_pages = builder.add_schema_and_hot_pages().await?;
+/// Returns the pages to store in `index`, whose end `snapshot` must reach. No client waits, so there is
+/// time for interior pages.
+pub async fn read_startup_pages(
+    snapshot: &Snapshot,
+    storage: &Storage,
+    index: &Index,
+) -> Result<Pages, StorageError> {
+    let mut builder = ImageBuilder::start(snapshot, storage, index.get_end_lsn()).await?;
+    let root_pages = builder.add_schema_and_hot_pages(index).await?;
     builder.add_interior_pages(&root_pages).await?;
     Ok(builder.pages)
 }
@@ -109,8 +110,11 @@ impl<'a> ImageBuilder<'a> {
     }
 
     /// Returns the root pages that it added.
-    async fn add_schema_and_hot_pages(&mut self) -> Result<Vec<PageNumber>, StorageError> {
-        let hot_pages = self.snapshot.index.hot_pages.iter().copied();
+    async fn add_schema_and_hot_pages(
+        &mut self,
+        index: &Index,
+    ) -> Result<Vec<PageNumber>, StorageError> {
+        let hot_pages = index.hot_pages.iter().copied();
         let hot_pages = Vec::from_iter(hot_pages.take(MAX_INCLUDED_HOT_PAGE_COUNT));
         let (mut schema_pages, mut root_pages) = (vec![1], Vec::new());
         let mut schema_budget = MAX_SCHEMA_PAGE_COUNT - 1;

@@ -132,15 +132,10 @@ async fn merge_layers(
         &permits.large_compactions
     };
     let _permit = permits.acquire().await;
-    let is_flushed = shared
-        .database
-        .is_flushed_through(inputs[inputs.len() - 1].end_lsn);
     let shared = Arc::clone(shared);
     let write_layer = move || {
         let storage = &shared.context.storage;
-        let writer = storage
-            .create_writer(shared.database.id, version)
-            .with_caching(is_flushed);
+        let writer = storage.create_writer(shared.database.id, version);
         write_summary_layer(storage, writer, &inputs, &shared.is_cancelled)
     };
     tokio::task::spawn_blocking(write_layer).await?

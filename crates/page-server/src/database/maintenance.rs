@@ -12,6 +12,7 @@ use tenure_rpc::Backoff;
 use super::Database;
 use super::state::Attachment;
 use super::uploader::{Merges, Uploader};
+use super::warmer::run_warmer;
 use crate::StorageError;
 use crate::context::Context;
 use crate::index::{Index, IndexVersion};
@@ -28,6 +29,7 @@ pub async fn run_maintenance(
     tokio::select! {
         () = maintenance.run_refreshes(last_version) => {}
         () = maintenance.run_uploads() => {}
+        () = run_warmer(&maintenance.context, &maintenance.database) => {}
     }
 }
 

@@ -11,6 +11,7 @@ mod state;
 mod subscription;
 mod upload_phase;
 mod uploader;
+mod warmer;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,6 +35,7 @@ use crate::ticks::TickingMutex;
 use crate::{Config, StorageError};
 pub use state::MemoryUsage;
 use state::{CollectionRequest, State, Work};
+use warmer::WarmLease;
 
 #[derive(Debug)]
 pub struct Database {
@@ -125,6 +127,12 @@ impl Database {
         if hints.len() <= MAX_WRITER_HINTS_SIZE {
             self.state.lock().writer_hints = Some(hints.to_vec().into());
         }
+    }
+
+    pub fn keep_warm(&self, is_busy: bool) {
+        let mut state = self.state.lock();
+        state.warm_lease = Some(WarmLease::start(is_busy));
+        state.warmer_wakeup.notify_one();
     }
 
     pub fn attach(&self, generation: Revision) -> Result<(), PageServerError> {
@@ -344,13 +352,6 @@ impl Database {
             }
         };
         tokio::time::timeout(timeout, wait).await.ok()
-    }
-
-    /// The layers of a stop go to the disk cache, for the next wake. Those of busy databases would
-    /// only displace them.
-    fn is_flushed_through(&self, lsn: Lsn) -> bool {
-        (self.state.lock().attachment.as_ref())
-            .is_some_and(|attachment| attachment.flush_lsn >= Some(lsn))
     }
 
     fn describe_error(&self, error: &StorageError) -> String {

@@ -8,13 +8,15 @@ use bytes::Bytes;
 use tenure_node::get_unix_time_us;
 use tenure_protocol::messages::page_server::{CollectionReport, LogSource, PageServerError};
 use tenure_protocol::{DatabaseId, Lsn, Revision};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use super::subscription::Subscription;
 use super::upload_phase::UploadPhase;
+use super::warmer::WarmLease;
 use crate::Config;
 use crate::context::Context;
 use crate::index::{Index, IndexVersion};
+use crate::layer::Layer;
 use crate::memory::MemoryLayer;
 use crate::policy::Cutoff;
 use crate::snapshot::Snapshot;
@@ -102,6 +104,9 @@ pub struct State {
     pub attachment: Option<Attachment>,
     /// The newest that a writer has sent to this process.
     pub writer_hints: Option<Bytes>,
+    pub warm_lease: Option<WarmLease>,
+    /// Follows each change of `warm_lease`, and of `index` under a lease.
+    pub warmer_wakeup: Arc<Notify>,
     /// Every lower generation is known to be stale.
     min_generation: Revision,
     /// When `index` last changed.
@@ -142,6 +147,8 @@ impl State {
             subscription: Subscription::new(source),
             attachment: generation.map(Attachment::new),
             writer_hints: None,
+            warm_lease: None,
+            warmer_wakeup: Arc::default(),
             min_generation: generation.unwrap_or_default(),
             installed_at: now,
             is_refresh_due: false,
@@ -353,7 +360,16 @@ impl State {
             self.subscription.unsubscribe();
         }
         self.fence_generations_before(index.version.generation);
-        self.index = Some(index);
+        if let Some(previous) = self.index.replace(Arc::clone(&index))
+            && let (Ok(mut layers), Ok(stack)) = (previous.get_stack(), index.get_stack())
+        {
+            layers.retain(|layer| stack.iter().all(|other| other.object != layer.object));
+            let parts = layers.iter().flat_map(Layer::iter_parts);
+            context.storage.mark_obsolete(parts.map(|(part, _)| part));
+        }
+        if self.warm_lease.is_some() {
+            self.warmer_wakeup.notify_one();
+        }
         self.subscription.is_awaiting_index = false;
         self.update_subscription(context);
     }

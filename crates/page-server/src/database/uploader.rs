@@ -398,10 +398,9 @@ impl Uploader {
         let _permit = self.context.permits.uploads.acquire().await;
         let (storage, id) = (Arc::clone(&self.context.storage), self.database.id);
         let (mut index, version) = (draft.index.clone(), draft.index.version);
-        let is_flushed = self.database.is_flushed_through(records.get_end_lsn());
         let log_size: usize = records.iter_records().map(<[u8]>::len).sum();
         let write_layers = move || {
-            let create_writer = || storage.create_writer(id, version).with_caching(is_flushed);
+            let create_writer = || storage.create_writer(id, version);
             let garbage = add_records(&mut index, records.iter_records(), create_writer);
             (index, garbage)
         };
@@ -417,13 +416,13 @@ impl Uploader {
         Ok(())
     }
 
-    /// A stop ends with a `Flush`, and the next wake starts there. The pages are optional.
+    /// The pages are optional. They come from the previous index and the records, and so mostly need no request.
     async fn add_startup_pages(&self, index: &mut Index) {
-        let flush_lsn = (self.database.state.lock().get_attachment(self.generation))
-            .and_then(|attachment| attachment.flush_lsn);
-        if flush_lsn == Some(index.get_end_lsn())
-            && index.startup_pages.is_empty()
-            && let read = read_startup_pages(index, &self.context.storage)
+        let snapshot = (self.database.state.lock()).take_snapshot(index.get_end_lsn());
+        if index.startup_pages.is_empty()
+            && index.get_pending_layers().is_empty()
+            && let Some(snapshot) = snapshot
+            && let read = read_startup_pages(&snapshot, &self.context.storage, index)
             && let Ok(Ok(pages)) = tokio::time::timeout(STARTUP_PAGES_TIMEOUT, read).await
         {
             index.startup_pages = pages;

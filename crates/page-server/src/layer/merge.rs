@@ -76,7 +76,7 @@ pub fn write_summary_layer(
 }
 
 /// Scans a layer, or the staged layers of one run, in key order.
-/// It bypasses the caches and fetches sibling leaves in one request.
+/// It adds nothing to the caches, and fetches sibling leaves in one request.
 struct Cursor<'a> {
     storage: &'a Storage,
     layer: &'a Layer,
@@ -157,7 +157,7 @@ impl<'a> Cursor<'a> {
     ) -> Result<(), StorageError> {
         let (storage, object) = (self.storage, self.layer.object);
         let fetch_blocks =
-            |pointers: &[_]| Handle::current().block_on(storage.fetch_blocks(object, pointers));
+            |pointers: &[_]| Handle::current().block_on(storage.read_blocks_once(object, pointers));
         let blocks = fetch_blocks(&[pointer])?;
         let children = iter_children(&blocks[0]).map(|child| child.pointer);
         match height {

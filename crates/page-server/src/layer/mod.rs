@@ -27,7 +27,7 @@ use tenure_protocol::Lsn;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::{PageDelta, RecordError};
 
-use crate::storage::ObjectId;
+use crate::storage::{ObjectId, PartId};
 use tree::{Key, TreeRoot};
 
 /// A leaf is closed once it has this size.
@@ -86,6 +86,11 @@ impl Layer {
     pub fn estimate_object_size(&self) -> u64 {
         self.page_tree
             .map_or(0, |root| root.pointer.estimate_end_offset())
+    }
+
+    /// Lists the parts that have pages, each with an upper bound on its size.
+    pub fn iter_parts(&self) -> impl Iterator<Item = (PartId, u64)> {
+        (self.page_tree.iter()).flat_map(|root| root.pointer.iter_parts_through(self.object))
     }
 
     pub fn is_staged(&self) -> bool {

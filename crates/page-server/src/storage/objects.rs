@@ -47,8 +47,8 @@ pub struct ObjectId {
 }
 
 /// Names one stored part of an object.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct PartId {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PartId {
     pub object: ObjectId,
     pub index: u32,
 }
@@ -130,7 +130,7 @@ impl Storage {
             self.ownership
                 .list_names(format!("{database}/indexes"), IndexVersion::parse)
         };
-        let mut versions = list_versions().await?;
+        let mut versions = self.client.run_hedged(list_versions).await?;
         // A listing of several pages can miss both the current index and its replacement.
         while versions.len() > MAX_ATOMIC_LISTING_SIZE {
             let previous = std::mem::replace(&mut versions, list_versions().await?);
@@ -188,7 +188,7 @@ impl Storage {
         version: IndexVersion,
     ) -> Result<Index, StorageError> {
         let path = version.get_path(database);
-        let bytes = self.client.read_object(&path).await?;
+        let bytes = (self.client.run_hedged(|| self.client.read_object(&path))).await?;
         let envelope = Envelope::parse(&path, &bytes, INDEX_MAGIC, FORMAT_VERSION)?;
         if envelope.version == 1 {
             return envelope.decode_body();
@@ -284,7 +284,7 @@ impl Storage {
             self.client.sync_name(path).await
         };
         let write = self.observe_write(path, size, write);
-        self.upload_window.run_write(size, write).await?;
+        self.upload_window.run_transfer(size, write).await?;
         self.ownership.check_root().await
     }
 

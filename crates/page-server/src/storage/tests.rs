@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use tenure_protocol::{CatalogId, Epoch, StoreOwner};
 
 use super::*;
+use crate::StorageError;
 use crate::index::{Index, IndexVersion};
 use crate::store_client::{SYNCED_PATHS, open_object_store};
 

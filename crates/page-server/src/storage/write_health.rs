@@ -151,7 +151,7 @@ impl Storage {
             let result = timeout(SIZED_PROBE_TIMEOUT, put).await;
             result.map_or(Ok(()), |result| result.map(drop))
         };
-        self.upload_window.run_write(size, write).await
+        self.upload_window.run_transfer(size, write).await
     }
 }
 
@@ -186,7 +186,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let storage = Storage::open(store, directory.path(), &Config::default()).unwrap();
         let (started_at, upload_duration) = (tokio::time::Instant::now(), Duration::from_secs(20));
-        let upload = storage.upload_window.run_write(PART_SIZE, async {
+        let upload = storage.upload_window.run_transfer(PART_SIZE, async {
             sleep(upload_duration).await;
             Ok(())
         });

@@ -2,6 +2,7 @@
 //!
 //! A large object is stored as several parts, each written with one request. Unlike the parts of an
 //! S3 multipart upload they can be listed, so whatever a crash leaves is an ordinary orphan.
+//! The parts for a remote store also go to the disk cache.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,8 +15,8 @@ use tenure_protocol::messages::page_server::StoreWrite;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use super::objects::PartId;
-use super::{BlockKey, BlockPointer, ObjectId, Storage};
+use super::disk_cache::Extent;
+use super::{BlockPointer, ObjectId, PartId, Storage};
 use crate::StorageError;
 use crate::index::IndexVersion;
 
@@ -34,8 +35,6 @@ pub struct ObjectWriter {
     size: u64,
     /// The contents of part `part_count`.
     buffer: Vec<u8>,
-    /// The blocks of `buffer`, if they also go to the disk cache.
-    cached_pointers: Option<Vec<BlockPointer>>,
     part_count: u32,
     pending_writes: VecDeque<JoinHandle<Result<(), StorageError>>>,
     started_at: Instant,
@@ -60,7 +59,6 @@ impl Storage {
             },
             size: buffer.len() as u64,
             buffer,
-            cached_pointers: None,
             part_count: 0,
             pending_writes: VecDeque::new(),
             started_at: Instant::now(),
@@ -70,12 +68,6 @@ impl Storage {
 }
 
 impl ObjectWriter {
-    /// Also writes the blocks to the disk cache if `is_cached`, unless the store is a directory.
-    pub fn with_caching(mut self, is_cached: bool) -> Self {
-        self.cached_pointers = (is_cached && self.storage.client.is_remote()).then(Vec::new);
-        self
-    }
-
     pub fn get_size(&self) -> u64 {
         self.size
     }
@@ -90,9 +82,6 @@ impl ObjectWriter {
         }
         let pointer = BlockPointer::new(self.part_count, self.buffer.len() as u32, block);
         self.buffer.put_slice(block);
-        if let Some(pointers) = &mut self.cached_pointers {
-            pointers.push(pointer);
-        }
         self.size += block.len() as u64;
         Ok(pointer)
     }
@@ -118,15 +107,14 @@ impl ObjectWriter {
 
     fn write_part(&mut self) -> Result<(), StorageError> {
         self.wait_for_writes(MAX_PENDING_PART_COUNT - 1)?;
-        let path = self.get_part(self.part_count).get_path();
-        let contents = Bytes::from(std::mem::take(&mut self.buffer));
-        if let Some(pointers) = &mut self.cached_pointers {
-            let blocks = pointers.drain(..).map(|pointer| {
-                let range = pointer.get_range();
-                let block = contents.slice(range.start as usize..range.end as usize);
-                (BlockKey::new(self.object, &pointer), block)
-            });
-            self.storage.disk_cache.insert_blocks(blocks.collect());
+        let part = self.get_part(self.part_count);
+        let (path, contents) = (
+            part.get_path(),
+            Bytes::from(std::mem::take(&mut self.buffer)),
+        );
+        if self.storage.client.is_remote() {
+            let extent = Extent::from_part(part, contents.clone());
+            self.storage.disk_cache.insert_extents(vec![extent]);
         }
         let write =
             (self.storage).start_write(self.object.owner, path, contents, PutMode::Overwrite);

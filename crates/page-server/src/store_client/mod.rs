@@ -4,6 +4,7 @@
 
 mod durability;
 mod files;
+mod hedging;
 mod location;
 mod reserve;
 
@@ -25,6 +26,7 @@ use crate::{Config, StorageError};
 pub use durability::SYNCED_PATHS;
 pub use files::delete_staged_files;
 use files::{SYNC_CHUNK_SIZE, list_file_names, write_large_file};
+use hedging::Hedger;
 pub use location::{is_object_store_used, open_object_store};
 
 /// The most names that one request to S3 lists.
@@ -39,6 +41,7 @@ pub struct StoreClient {
     pub object_directory: Option<PathBuf>,
     pub usage: Arc<Mutex<StoreUsage>>,
     simulated_delay: Duration,
+    hedger: Arc<Hedger>,
     can_use_reserve: bool,
     /// Whether this process has deleted the reserve of a bucket.
     is_reserve_released: Arc<AtomicBool>,
@@ -50,6 +53,7 @@ impl StoreClient {
             object_store,
             object_directory: config.object_directory.clone(),
             simulated_delay: config.store_delay,
+            hedger: Arc::default(),
             usage: Arc::default(),
             can_use_reserve: false,
             is_reserve_released: Arc::default(),
@@ -59,6 +63,14 @@ impl StoreClient {
     /// Returns whether a request takes much longer than a read of the local disk.
     pub fn is_remote(&self) -> bool {
         self.object_directory.is_none() || !self.simulated_delay.is_zero()
+    }
+
+    /// Runs a small read, and a second one if a remote store is unusually slow to answer.
+    pub async fn run_hedged<F: Future>(&self, read: impl Fn() -> F) -> F::Output {
+        match self.is_remote() {
+            true => self.hedger.run_request(read).await,
+            false => read().await,
+        }
     }
 
     /// Waits for as long as a request that transfers `size` bytes would take on the simulated store.

@@ -19,3 +19,4 @@ mod verification;
 
 // Links SQLite for rusqlite.
 use tenure_engine as _;
+mod warm_caches;

@@ -13,7 +13,9 @@ use tenure_protocol::{DatabaseId, Lsn};
 use crate::support::reference::Reference;
 use crate::support::server::TestServer;
 use crate::support::store::WriteFault;
-use crate::support::{Cluster, DATABASE, OBSERVATION_PERIOD, create_config, wait_until};
+use crate::support::{
+    Cluster, DATABASE, OBSERVATION_PERIOD, create_config, create_diskless_config, wait_until,
+};
 use crate::uploads::create_eager_config;
 
 async fn wait_for_notice(server: &TestServer, expected: &str) {
@@ -81,7 +83,8 @@ async fn failing_index_writes_leave_one_layer() {
 #[tokio::test]
 async fn a_failing_merge_is_reported_while_uploads_go_on() {
     let cluster = Cluster::start().await;
-    let server = cluster.start_server(create_config()).await;
+    // A merge would find the lost layer in the disk cache.
+    let server = cluster.start_server(create_diskless_config()).await;
     let (generation, mut reference) = (cluster.controller.issue_generation(), Reference::new(1));
     for lsn in [10, 20, 30, 40, 50].map(Lsn) {
         cluster.commit_records(DATABASE, &reference.generate_records(10));

@@ -1,5 +1,7 @@
 //! Writers read pages from a page server, and the controller tells it which logs to upload.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -19,6 +21,7 @@ define_service! {
 
 /// The most pages in one [`PageServerRequest::GetPages`].
 pub const MAX_PAGES_PER_REQUEST: usize = 256;
+pub const KEEP_WARM_INTERVAL: Duration = Duration::from_mins(1);
 /// The position at which the log of an imported database starts.
 pub const IMPORT_LSN: Lsn = Lsn(1);
 
@@ -196,6 +199,10 @@ pub enum PageServerRequest {
     /// Asks for every acceptor that has a record.
     #[serde(with = "VariantSince::<6>")]
     ListAcceptorRecords(()),
+    /// Keeps an awake database loaded, and its layers in the disk cache. The flag says that it is busy,
+    /// which gives it priority there. A writer repeats it in each [`KEEP_WARM_INTERVAL`].
+    #[serde(with = "VariantSince::<7>")]
+    KeepWarm((LogSource, bool)),
 }
 
 /// The first index of `database`, which has at `first_lsn` the state that `source` had at `source_lsn`.
@@ -257,7 +264,7 @@ pub struct StoreUsage {
     pub log_size: u64,
     pub written_size: u64,
     pub write_count: u64,
-    /// Indexes, bundles and batches of blocks. S3 needs one request for each run of nearby blocks.
+    /// Indexes, bundles, parts and runs of nearby blocks.
     pub read_count: u64,
     pub list_count: u64,
     pub deleted_object_count: u64,

@@ -1,7 +1,7 @@
-//! Limits the bytes that are on their way to the object store, to what its link carries in time.
+//! Limits the bytes that are on their way to or from the object store, to what its link carries in time.
 //!
 //! Concurrent requests share the link. If together they need longer than the request timeout, all
-//! of them fail and start over, and none ever finishes. So large writes queue for a *window* that
+//! of them fail and start over, and none ever finishes. So large transfers queue for a *window* that
 //! grows while they finish quickly, and halves when one is slow or fails.
 
 use std::time::Duration;
@@ -10,20 +10,41 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-/// A sixth of the S3 client's request timeout.
-const TARGET_DURATION: Duration = Duration::from_secs(5);
-/// One part of an object.
-const INITIAL_WINDOW_SIZE: usize = 16 << 20;
-const MAX_WINDOW_SIZE: usize = 512 << 20;
-/// An index or a small layer, which a stop waits for, does not queue behind backlogs.
-const MAX_UNQUEUED_SIZE: usize = 256 << 10;
+use super::PART_SIZE;
 
-#[derive(Debug, Default)]
-pub struct UploadWindow {
+#[derive(Clone, Copy, Debug)]
+pub struct WindowLimits {
+    target_duration: Duration,
+    initial_size: usize,
+    max_size: usize,
+    /// A transfer of at most this size does not count.
+    max_unqueued_size: usize,
+}
+
+pub const UPLOAD_LIMITS: WindowLimits = WindowLimits {
+    // A sixth of the S3 client's request timeout.
+    target_duration: Duration::from_secs(5),
+    initial_size: PART_SIZE,
+    max_size: 512 << 20,
+    // An index or a small layer, which a stop waits for, does not queue behind backlogs.
+    max_unqueued_size: 256 << 10,
+};
+
+/// For the parts that are loaded into the disk cache. Misses share the link with them.
+pub const LOAD_LIMITS: WindowLimits = WindowLimits {
+    target_duration: Duration::from_secs(1),
+    initial_size: 2 * PART_SIZE,
+    max_size: 8 * PART_SIZE,
+    max_unqueued_size: 0,
+};
+
+#[derive(Debug)]
+pub struct TransferWindow {
+    limits: WindowLimits,
     state: Mutex<State>,
-    /// Admits writes in order of arrival.
+    /// Admits transfers in order of arrival.
     queue: tokio::sync::Mutex<()>,
-    write_ended: Notify,
+    transfer_ended: Notify,
 }
 
 #[derive(Debug)]
@@ -32,17 +53,8 @@ struct State {
     in_flight_size: usize,
 }
 
-impl Default for State {
-    fn default() -> Self {
-        Self {
-            window_size: INITIAL_WINDOW_SIZE,
-            in_flight_size: 0,
-        }
-    }
-}
-
 impl State {
-    /// A write that is larger than the window goes alone.
+    /// A transfer that is larger than the window goes alone.
     fn try_admit(&mut self, size: usize) -> bool {
         let has_space = self.in_flight_size == 0 || self.in_flight_size + size <= self.window_size;
         if has_space {
@@ -51,37 +63,52 @@ impl State {
         has_space
     }
 
-    fn finish_write(&mut self, size: usize, is_within_target: bool) {
+    fn finish_transfer(&mut self, size: usize, max_window_size: usize, is_within_target: bool) {
         if !is_within_target {
             self.window_size /= 2;
         } else if 2 * self.in_flight_size >= self.window_size {
             // A window that is not in use has shown nothing about a larger one.
-            self.window_size = (self.window_size + size).min(MAX_WINDOW_SIZE);
+            self.window_size = (self.window_size + size).min(max_window_size);
         }
         self.in_flight_size -= size;
     }
 }
 
-impl UploadWindow {
-    /// Runs `write`, which sends `size` bytes, once it fits. The caller must not cancel it.
-    pub async fn run_write<T, E>(
+impl TransferWindow {
+    pub fn new(limits: WindowLimits) -> Self {
+        Self {
+            limits,
+            state: Mutex::new(State {
+                window_size: limits.initial_size,
+                in_flight_size: 0,
+            }),
+            queue: Default::default(),
+            transfer_ended: Notify::new(),
+        }
+    }
+
+    /// Runs `transfer`, which moves `size` bytes, once it fits. The caller must not cancel it.
+    pub async fn run_transfer<T, E>(
         &self,
         size: usize,
-        write: impl Future<Output = Result<T, E>>,
+        transfer: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        if size <= MAX_UNQUEUED_SIZE {
-            return write.await;
+        if size <= self.limits.max_unqueued_size {
+            return transfer.await;
         }
         let queue_guard = self.queue.lock().await;
         while !self.state.lock().try_admit(size) {
-            self.write_ended.notified().await;
+            self.transfer_ended.notified().await;
         }
         drop(queue_guard);
         let started_at = Instant::now();
-        let result = write.await;
-        let is_within_target = result.is_ok() && started_at.elapsed() <= TARGET_DURATION;
-        self.state.lock().finish_write(size, is_within_target);
-        self.write_ended.notify_one();
+        let result = transfer.await;
+        let is_within_target =
+            result.is_ok() && started_at.elapsed() <= self.limits.target_duration;
+        self.state
+            .lock()
+            .finish_transfer(size, self.limits.max_size, is_within_target);
+        self.transfer_ended.notify_one();
         result
     }
 }
@@ -95,14 +122,13 @@ mod tests {
 
     use super::*;
 
-    const PART_SIZE: usize = 16 << 20;
     const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
     const REQUEST_LATENCY: Duration = Duration::from_millis(100);
     const STEP: Duration = Duration::from_millis(10);
 
     /// Returns the share of a link that `part_count` writes use, or `None` if they take an hour.
     async fn measure_utilization(
-        window: Option<&UploadWindow>,
+        window: Option<&TransferWindow>,
         megabits_per_second: f64,
         part_count: usize,
     ) -> Option<f64> {
@@ -120,7 +146,7 @@ mod tests {
             (remaining_size <= 0.0).then_some(()).ok_or(())
         };
         let write_part = async || match window {
-            Some(window) => window.run_write(PART_SIZE, transfer_part()).await,
+            Some(window) => window.run_transfer(PART_SIZE, transfer_part()).await,
             None => transfer_part().await,
         };
         let started_at = Instant::now();
@@ -135,7 +161,7 @@ mod tests {
     async fn a_backlog_fills_a_link_of_any_speed() {
         assert_eq!(measure_utilization(None, 100.0, 32).await, None);
         for (rate, part_count) in [(5.0, 10), (100.0, 50), (10_000.0, 1000)] {
-            let window = UploadWindow::default();
+            let window = TransferWindow::new(UPLOAD_LIMITS);
             let utilization = measure_utilization(Some(&window), rate, part_count).await;
             assert!(utilization > Some(0.9), "{utilization:?} at {rate} Mbit/s");
         }
@@ -143,7 +169,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_grown_window_adapts_to_a_slower_link() {
-        let window = UploadWindow::default();
+        let window = TransferWindow::new(UPLOAD_LIMITS);
         measure_utilization(Some(&window), 10_000.0, 1000).await;
         let utilization = measure_utilization(Some(&window), 100.0, 50).await;
         assert!(utilization > Some(0.6), "{utilization:?}");
