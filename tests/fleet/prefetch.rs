@@ -1,6 +1,7 @@
 use std::cell::Cell;
 
 use futures::future::join_all;
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::fetch_counter;
@@ -62,4 +63,55 @@ async fn only_misses_among_concurrent_requests_make_a_new_writer_prefetch() {
     for id in (1..=ROW_COUNT).step_by(7) {
         check_row(id).await;
     }
+}
+
+#[tokio::test]
+async fn a_busy_database_loads_in_bulk_on_both_page_servers() {
+    let arguments = [
+        "--no-restart",
+        "--compute",
+        "small=1",
+        "--store-delay-ms",
+        "5",
+    ];
+    let mut cluster = TestCluster::start(&arguments).await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let script = format!(
+        "CREATE TABLE files (id INTEGER PRIMARY KEY, body TEXT); \
+         INSERT INTO files SELECT n, repeat(md5(n::text), 100) FROM generate_series(1, {ROW_COUNT}) n"
+    );
+    (cluster
+        .connect(&database)
+        .await
+        .batch_execute(&script)
+        .await)
+        .unwrap();
+    let is_stopped = async || {
+        cluster
+            .run_cli(&["db", "stop", "shop"])
+            .await
+            .status
+            .success()
+    };
+    wait_until("the database has stopped", is_stopped).await;
+    cluster.stop(Signal::TERM).await;
+    cluster.start_again().await;
+
+    let client = cluster.connect(&database).await;
+    let check_rows = async |ids: std::ops::Range<i64>| {
+        for id in ids.map(|it| it * 389 % ROW_COUNT + 1) {
+            let sql = format!("SELECT length(body) FROM files WHERE id = {id}");
+            assert_eq!(query_integer(&client, &sql).await.unwrap(), 3200);
+        }
+    };
+    check_rows(0..100).await;
+    for node in ["page-server-1", "page-server-2"] {
+        let get_size =
+            async || fetch_counter(&cluster, node, "tenure_page_server_warmed_bytes_total").await;
+        wait_until("the page server has loaded the layers", async || {
+            get_size().await >= ROW_COUNT * 3200
+        })
+        .await;
+    }
+    check_rows(100..ROW_COUNT).await;
 }

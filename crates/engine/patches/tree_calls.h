@@ -172,6 +172,11 @@ int tenure_insert_stored(BtCursor *pCur, i64 iRowid, const void *pRecord, int nR
   return sqlite3BtreeInsert(pCur, &payload, iOrder==0 ? BTREE_SAVEPOSITION : 0, iOrder);
 }
 
+/* Follows a failed move, which may have left the cursor on an interior page. */
+void tenure_clear_stored(BtCursor *pCur){
+  sqlite3BtreeClearCursor(pCur);
+}
+
 int tenure_delete_stored(BtCursor *pCur){
   return sqlite3BtreeDelete(pCur, 0);
 }

@@ -2,7 +2,7 @@
 //!
 //! Each cached page is current from its `first_lsn` through the head. A commit moves the version
 //! that it replaces to the [`History`]. Nothing here is dirty, because a commit is in the log before
-//! anything can evict its pages, so the least recently used page can always go.
+//! anything can evict its pages, so any page can go: one on [`Probation`], or else the least recently used.
 
 use std::cell::Cell;
 use std::ops::RangeInclusive;
@@ -24,10 +24,12 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use crate::header::{HEADER_PAGE, has_schema_change};
 use crate::history::{History, PageVersion};
 use crate::last_written::LastWrittenLsns;
+use crate::probation::Probation;
 use crate::published::{PageDirectory, PagePublisher, SupersededPage};
 use crate::stamped_page::{StampedPage, copy_page};
 
 const MIN_CAPACITY: usize = 8;
+const MAX_LOOKAHEAD_COUNT: usize = 2048;
 /// A cache that is being filled then grows to its final size, since a rehash cannot yield.
 const MAX_REHASHED_PAGE_COUNT: usize = 10_000;
 /// Bounds the time of one eviction.
@@ -66,6 +68,18 @@ struct CachedPage {
     /// At or after the page's last write.
     first_lsn: Lsn,
     data: StampedPage,
+    /// How many more reads end its probation.
+    probation_read_count: u8,
+}
+
+impl CachedPage {
+    fn new(first_lsn: Lsn, data: StampedPage) -> Self {
+        Self {
+            first_lsn,
+            data,
+            probation_read_count: 0,
+        }
+    }
 }
 
 pub struct PageCache {
@@ -77,6 +91,7 @@ pub struct PageCache {
     share: CacheShare,
     /// The part of `capacity` that holds spilled pages instead.
     reserved_count: Rc<Cell<usize>>,
+    probation: Probation,
     history: History,
     /// For the pages that are not cached.
     last_written_lsns: LastWrittenLsns,
@@ -106,6 +121,7 @@ impl PageCache {
             capacity,
             share: CacheShare::new(node_memory),
             reserved_count: Rc::default(),
+            probation: Probation::default(),
             history: History::new(capacity / 4),
             last_written_lsns: LastWrittenLsns::new(lsn),
             recent_writes: LastWrittenLsns::new(lsn),
@@ -133,6 +149,11 @@ impl PageCache {
     /// Returns how many more pages fit without an eviction.
     pub fn get_free_page_count(&self) -> usize {
         (self.get_max_page_count()).saturating_sub(self.get_cached_page_count())
+    }
+
+    /// Returns how many pages one statement may fetch before it reads them.
+    pub fn get_max_lookahead_count(&self) -> usize {
+        (self.get_max_page_count() / 8).min(MAX_LOOKAHEAD_COUNT)
     }
 
     fn get_max_page_count(&self) -> usize {
@@ -166,12 +187,23 @@ impl PageCache {
 
     /// Returns the page as of `lsn`, and marks it as recently used.
     pub fn read_page(&mut self, number: PageNumber, lsn: Lsn) -> Option<&StampedPage> {
+        self.find_page(number, lsn, 1)
+    }
+
+    /// Like [`Self::read_page`], but it does not count toward the end of the page's probation.
+    pub(crate) fn peek_page(&mut self, number: PageNumber, lsn: Lsn) -> Option<&StampedPage> {
+        self.find_page(number, lsn, 0)
+    }
+
+    fn find_page(&mut self, number: PageNumber, lsn: Lsn, read_count: u8) -> Option<&StampedPage> {
         match self.pages.raw_entry_mut().from_key(&number) {
             RawEntryMut::Occupied(mut entry)
                 if entry.get().first_lsn <= lsn || self.recent_writes.get(number) <= lsn =>
             {
                 entry.to_back();
-                Some(&entry.into_mut().data)
+                let page = entry.into_mut();
+                page.probation_read_count = page.probation_read_count.saturating_sub(read_count);
+                Some(&page.data)
             }
             RawEntryMut::Occupied(entry) => {
                 self.history.read_page(number, lsn, Some(&entry.get().data))
@@ -354,13 +386,27 @@ impl PageCache {
             StampedPage::copy_from(data),
         );
         if first_lsn <= lsn {
-            self.pages.insert(number, CachedPage { first_lsn, data });
+            self.pages.insert(number, CachedPage::new(first_lsn, data));
             self.publish_new_page(number);
         } else {
             let head = self.pages.get(&number).map(|page| &page.data);
             self.history.insert(number, lsn..=lsn, data, head);
         }
         self.evict_excess_pages();
+    }
+
+    /// Like [`Self::install_page`], for a page that is read ahead.
+    pub(crate) fn install_page_on_probation(&mut self, number: PageNumber, lsn: Lsn, data: &Page) {
+        let is_new = !self.pages.contains_key(&number);
+        self.install_page(number, lsn, data);
+        if let Some(page) = self
+            .pages
+            .get_mut(&number)
+            .filter(|_| is_new && number != HEADER_PAGE)
+            && self.probation.try_add_page(number, self.capacity)
+        {
+            page.probation_read_count = 2;
+        }
     }
 
     /// Adds the page as of `lsn` as the least recently used one, if it is current and there is room.
@@ -378,7 +424,7 @@ impl PageCache {
                     .reserve(max_count.saturating_sub(self.pages.len()));
             }
             let data = StampedPage::new(data);
-            self.pages.insert(number, CachedPage { first_lsn, data });
+            self.pages.insert(number, CachedPage::new(first_lsn, data));
             self.pages.to_front(&number);
             self.publish_new_page(number);
             self.evict_excess_pages();
@@ -403,13 +449,7 @@ impl PageCache {
                 }
             }
             let previous = match data {
-                Some(data) => self.pages.insert(
-                    number,
-                    CachedPage {
-                        first_lsn: lsn,
-                        data,
-                    },
-                ),
+                Some(data) => self.pages.insert(number, CachedPage::new(lsn, data)),
                 None => {
                     self.last_written_lsns.insert(number, lsn);
                     self.pages.remove(&number)
@@ -419,7 +459,10 @@ impl PageCache {
                 Some(page) => self.republish_page(number, page),
                 None => self.publish_new_page(number),
             }
-            if let Some(CachedPage { first_lsn, data }) = previous {
+            if let Some(CachedPage {
+                first_lsn, data, ..
+            }) = previous
+            {
                 let lsns = first_lsn.min(self.recent_writes.get(number))..=self.head.lsn;
                 let head = self
                     .pages
@@ -507,6 +550,13 @@ impl PageCache {
     pub fn evict_excess_pages(&mut self) {
         let max_count = self.get_max_page_count();
         self.history.set_capacity(max_count / 4);
+        while self.get_cached_page_count() > max_count
+            && let Some(number) = self.probation.take_victim(max_count, |number| {
+                (self.pages.get(&number)).is_some_and(|page| page.probation_read_count > 0)
+            })
+        {
+            self.evict_page(number);
+        }
         let mut spared_count = 0;
         while self.get_cached_page_count() > max_count
             && let Some((number, page)) = self.pages.pop_front()

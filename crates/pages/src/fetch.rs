@@ -19,20 +19,47 @@ use crate::cache::{PageCache, Version};
 
 /// Every miss of a request waits for the slowest of its pages.
 const MAX_BATCHED_MISS_COUNT: usize = 32;
+/// The requests of a batch run in parallel on the page server, and each takes the writer's thread about 0.1 ms.
+const BATCH_REQUEST_SIZE: usize = 64;
 
-type FetchFuture = LocalBoxFuture<'static, Result<Rc<[Bytes]>, SqlError>>;
+pub type FetchFuture = LocalBoxFuture<'static, Result<Rc<[Bytes]>, SqlError>>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct PageMiss {
     pub number: PageNumber,
     pub version: Version,
     /// A new request also covers the missing pages among this many that follow.
     pub read_ahead_count: u32,
+    /// Further pages that the statement is about to read, in ascending order.
+    pub other_numbers: Vec<PageNumber>,
+}
+
+impl PageMiss {
+    pub fn new(number: PageNumber, version: Version) -> Self {
+        Self {
+            number,
+            version,
+            read_ahead_count: 0,
+            other_numbers: Vec::new(),
+        }
+    }
+
+    /// Returns `None` if there are no `numbers`.
+    pub(crate) fn from_pages(mut numbers: Vec<PageNumber>, version: Version) -> Option<Self> {
+        numbers.sort_unstable();
+        let miss = Self::new(numbers.pop()?, version);
+        Some(Self {
+            other_numbers: numbers,
+            ..miss
+        })
+    }
 }
 
 pub struct PageRequest {
     pub version: Version,
     pub page_numbers: RefCell<Vec<PageNumber>>,
+    /// The pages from this index on are read ahead.
+    pub demanded_count: Cell<usize>,
     /// Set by the first miss that receives the response.
     pub is_installed: Cell<bool>,
     /// The page server must have ingested the log through this LSN.
@@ -63,13 +90,10 @@ impl FetchTable {
         &self,
         cache: &PageCache,
         storage: &Rc<dyn Storage>,
-        miss: PageMiss,
+        miss: &PageMiss,
     ) -> (Rc<PageRequest>, Shared<FetchFuture>) {
-        let PageMiss {
-            number,
-            version,
-            read_ahead_count,
-        } = miss;
+        let (number, version, read_ahead_count) =
+            (miss.number, miss.version, miss.read_ahead_count);
         let mut fetches = self.fetches.borrow_mut();
         fetches.retain(|fetch| fetch.future.upgrade().is_some());
         let last_written_lsn = cache.get_last_written_lsn(number);
@@ -104,19 +128,36 @@ impl FetchTable {
             !cache.contains_page(number, version.lsn)
                 && cache.get_last_written_lsn(number).min(version.lsn) <= required_lsn
         });
-        let request = Rc::new(PageRequest {
-            version,
-            page_numbers: RefCell::new([number].into_iter().chain(following_numbers).collect()),
-            is_installed: Cell::new(false),
-            required_lsn: Cell::new(required_lsn),
-            accepts_misses: Cell::new(read_ahead_count == 0),
-        });
-        let future = (send_request(request.clone(), storage.clone()).boxed_local()).shared();
-        fetches.extend(future.downgrade().map(|future| Fetch {
-            request: request.clone(),
-            future,
-        }));
+        let page_numbers = [number].into_iter().chain(following_numbers).collect();
+        let (request, future) =
+            add_fetch(&mut fetches, storage, version, page_numbers, required_lsn);
+        request.demanded_count.set(1);
+        request.accepts_misses.set(read_ahead_count == 0);
         (request, future)
+    }
+
+    /// Like [`Self::request_page`], for a miss with other pages. All count as read ahead.
+    pub fn request_batch(
+        &self,
+        cache: &PageCache,
+        storage: &Rc<dyn Storage>,
+        miss: PageMiss,
+    ) -> Vec<(Rc<PageRequest>, Shared<FetchFuture>)> {
+        let (mut page_numbers, version) = (miss.other_numbers, miss.version);
+        page_numbers.push(miss.number);
+        Vec::from_iter(page_numbers.chunks(BATCH_REQUEST_SIZE).map(|numbers| {
+            let lsns = numbers.iter().map(|it| cache.get_last_written_lsn(*it));
+            let required_lsn = lsns
+                .fold(cache.get_last_written_floor(), Lsn::max)
+                .min(version.lsn);
+            add_fetch(
+                &mut self.fetches.borrow_mut(),
+                storage,
+                version,
+                numbers.to_vec(),
+                required_lsn,
+            )
+        }))
     }
 
     /// Refuses a miss if it, or those of `request`, might then wait longer for ingest.
@@ -129,10 +170,34 @@ impl FetchTable {
             && required_lsn.max(ingested_lsn) == other_lsn.max(ingested_lsn);
         if can_add {
             page_numbers.push(number);
+            request.demanded_count.set(page_numbers.len());
             request.required_lsn.set(required_lsn.max(other_lsn));
         }
         can_add
     }
+}
+
+fn add_fetch(
+    fetches: &mut Vec<Fetch>,
+    storage: &Rc<dyn Storage>,
+    version: Version,
+    page_numbers: Vec<PageNumber>,
+    required_lsn: Lsn,
+) -> (Rc<PageRequest>, Shared<FetchFuture>) {
+    let request = Rc::new(PageRequest {
+        version,
+        page_numbers: RefCell::new(page_numbers),
+        demanded_count: Cell::new(0),
+        is_installed: Cell::new(false),
+        required_lsn: Cell::new(required_lsn),
+        accepts_misses: Cell::new(false),
+    });
+    let future = (send_request(request.clone(), storage.clone()).boxed_local()).shared();
+    fetches.extend(future.downgrade().map(|future| Fetch {
+        request: request.clone(),
+        future,
+    }));
+    (request, future)
 }
 
 async fn send_request(

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use tenure_protocol::SqlError;
 
-use crate::PageStamp;
+use crate::{PageStamp, PageView};
 
 /// Identifies the page of which a buffer holds a copy, if that is known.
 pub type BufferStamp = Cell<Option<PageStamp>>;
@@ -15,6 +15,10 @@ pub trait File {
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), SqlError>;
     fn truncate(&self, size: u64);
     fn get_size(&self) -> u64;
+
+    fn as_page_view(&self) -> Option<&PageView> {
+        None
+    }
 
     fn is_spilled(&self) -> bool {
         false

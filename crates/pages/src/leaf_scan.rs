@@ -77,17 +77,17 @@ impl LeafScan {
                 if !(self.store)
                     .read_cached(number, version.lsn, |page| visit_page(number, &page[..]))
                 {
-                    misses.push(PageMiss {
-                        number,
-                        version,
-                        read_ahead_count: 0,
-                    });
+                    misses.push(number);
                 }
             }
             if !misses.is_empty() {
-                let fetches = Vec::from_iter(misses.iter().map(|miss| self.store.load_page(*miss)));
+                let fetches = Vec::from_iter(
+                    misses
+                        .iter()
+                        .map(|it| self.store.load_page(PageMiss::new(*it, version))),
+                );
                 let pages = suspend_until(try_join_all(fetches))??;
-                (misses.iter().zip(pages)).for_each(|(miss, page)| visit_page(miss.number, &page));
+                (misses.iter().zip(pages)).for_each(|(number, page)| visit_page(*number, &page));
             }
         }
         self.plain_leaves.replace(leaves);

@@ -2,17 +2,23 @@
 //!
 //! It looks in the [`PageDirectory`], then among the superseded versions that the writer's thread has sent it,
 //! and only then asks that thread. The answer also publishes the cached pages around the missing one.
+//!
+//! The pages that a query asks for ahead of their use are sent to it. It keeps those of its lookups while memory is
+//! spare, so it fetches each only once even if together they exceed the cache.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tenure_protocol::page::{Page, PageNumber};
+use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
 use tenure_protocol::{Lsn, SqlError};
 use tenure_runtime::coroutine::suspend_until;
+use tenure_runtime::memory::{MemoryAccount, Reservation};
 use tenure_runtime::task::create_stop_error;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::cache::Version;
 use crate::fetch::PageMiss;
@@ -24,10 +30,40 @@ use crate::task::PageTask;
 
 /// Publishing this many takes the writer's thread about 10 µs, and longer if it must rebuild superseded versions.
 const PAGES_PER_BLOCK: u32 = 256;
+/// The limit on the pages that one query keeps until it ends or returns rows.
+const MAX_RETAINED_SIZE: usize = 256 << 20;
 
-pub struct PageRequest {
-    number: PageNumber,
-    reply: oneshot::Sender<StampedPage>,
+pub enum PageRequest {
+    /// With the minimum of its read-ahead. If the page had to be fetched, the reply has the start of that wait.
+    Page(
+        PageNumber,
+        u32,
+        oneshot::Sender<(StampedPage, Option<Instant>)>,
+    ),
+    /// The reply may omit pages.
+    Batch(
+        Vec<PageNumber>,
+        oneshot::Sender<Vec<(PageNumber, StampedPage)>>,
+    ),
+}
+
+/// What a batch of pages is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Retention {
+    /// They are read once, before the next batch of a scan.
+    Scan,
+    /// They replace the lookups' previous batches, as far as those are not retained.
+    NewLookups,
+    FurtherLookups,
+}
+
+/// The pages of batches.
+#[derive(Default)]
+struct ReceivedPages {
+    pages: FxHashMap<PageNumber, StampedPage>,
+    scan_numbers: Vec<PageNumber>,
+    unretained_numbers: Vec<PageNumber>,
+    reservation: Option<Reservation>,
 }
 
 /// The worker's side.
@@ -37,6 +73,8 @@ pub struct RemotePages {
     superseded_pages: RefCell<FxHashMap<PageNumber, SupersededPage>>,
     superseded_queue: RefCell<mpsc::UnboundedReceiver<SupersededPage>>,
     requests: mpsc::UnboundedSender<PageRequest>,
+    received_pages: RefCell<ReceivedPages>,
+    pub(crate) max_lookahead_count: usize,
     pub hit_count: Cell<u64>,
 }
 
@@ -58,20 +96,73 @@ impl RemotePages {
             while let Ok(page) = self.superseded_queue.borrow_mut().try_recv() {
                 pages.insert(page.number, page);
             }
-            Some(pages.get(&number)?.page.clone())
+            let page = pages.get(&number).map(|it| it.page.clone());
+            page.or_else(|| self.received_pages.borrow().pages.get(&number).cloned())
         })?;
         self.hit_count.update(|count| count + 1);
         Some(page)
     }
 
     /// Runs on a coroutine.
-    pub fn read_page(&self, number: PageNumber) -> Result<StampedPage, SqlError> {
-        if let Some(page) = self.find_page(number) {
-            return Ok(page);
-        }
+    pub(crate) fn read_page(&self, number: PageNumber) -> Result<StampedPage, SqlError> {
+        (self.find_page(number)).map_or_else(|| Ok(self.request_page(number, 0)?.0), Ok)
+    }
+
+    /// Also returns the start of the page's fetch, if it needed one. Runs on a coroutine.
+    pub(crate) fn request_page(
+        &self,
+        number: PageNumber,
+        min_read_ahead_count: u32,
+    ) -> Result<(StampedPage, Option<Instant>), SqlError> {
         let (reply, page) = oneshot::channel();
-        let _ = self.requests.send(PageRequest { number, reply });
+        let _ = self
+            .requests
+            .send(PageRequest::Page(number, min_read_ahead_count, reply));
         suspend_until(page)?.map_err(|_| create_stop_error())
+    }
+
+    /// Runs on a coroutine.
+    pub(crate) fn load_pages(
+        &self,
+        numbers: Vec<PageNumber>,
+        retention: Retention,
+        account: &Arc<MemoryAccount>,
+    ) -> Result<(), SqlError> {
+        let (reply, pages) = oneshot::channel();
+        let _ = self.requests.send(PageRequest::Batch(numbers, reply));
+        let pages = suspend_until(pages)?.map_err(|_| create_stop_error())?;
+        self.received_pages
+            .borrow_mut()
+            .add_batch(pages, retention, account);
+        Ok(())
+    }
+}
+
+impl ReceivedPages {
+    fn add_batch(
+        &mut self,
+        batch: Vec<(PageNumber, StampedPage)>,
+        retention: Retention,
+        account: &Arc<MemoryAccount>,
+    ) {
+        let numbers = match retention {
+            Retention::Scan => &mut self.scan_numbers,
+            _ => &mut self.unretained_numbers,
+        };
+        if retention != Retention::FurtherLookups {
+            numbers
+                .drain(..)
+                .for_each(|number| drop(self.pages.remove(&number)));
+        }
+        let size = (self.pages.len() + batch.len()) * PAGE_SIZE;
+        if retention == Retention::Scan || size > MAX_RETAINED_SIZE || !account.has_spare_memory() {
+            numbers.extend(batch.iter().map(|(number, _)| *number));
+        }
+        self.pages.extend(batch);
+        (self
+            .reservation
+            .get_or_insert_with(|| Reservation::new(account, 0)))
+        .resize(size);
     }
 }
 
@@ -92,32 +183,75 @@ impl PageProvider {
             superseded_pages: RefCell::default(),
             superseded_queue: RefCell::new(superseded_queue),
             requests: sender,
+            received_pages: RefCell::default(),
+            max_lookahead_count: store.cache.borrow().get_max_lookahead_count(),
             hit_count: Cell::new(0),
         };
         (provider, pages)
     }
 
-    /// Fetches the page from storage if it is not cached, and counts that wait for `task`.
+    /// Fetches the pages that are not cached from storage, and counts that wait for `task`.
     pub async fn answer_request(
         &mut self,
         task: &dyn PageTask,
         request: PageRequest,
     ) -> Result<(), SqlError> {
-        let (number, version, mut page) = (request.number, self.version, None);
+        match request {
+            PageRequest::Page(number, min_read_ahead_count, reply) => drop(
+                reply.send(
+                    self.provide_page(task, number, min_read_ahead_count)
+                        .await?,
+                ),
+            ),
+            PageRequest::Batch(numbers, reply) => {
+                drop(reply.send(self.provide_batch(task, numbers).await?))
+            }
+        }
+        Ok(())
+    }
+
+    async fn provide_batch(
+        &self,
+        task: &dyn PageTask,
+        mut numbers: Vec<PageNumber>,
+    ) -> Result<Vec<(PageNumber, StampedPage)>, SqlError> {
+        let find_page =
+            |number: &_| Some((*number, self.store.peek_cached(*number, self.version.lsn)?));
+        let mut pages = Vec::new();
+        numbers.retain(|number| find_page(number).map(|it| pages.push(it)).is_none());
+        if let Some(miss) = PageMiss::from_pages(numbers.clone(), self.version) {
+            self.wait_for_miss(task, miss).await?;
+            pages.extend(numbers.iter().filter_map(find_page));
+        }
+        Ok(pages)
+    }
+
+    async fn wait_for_miss(&self, task: &dyn PageTask, miss: PageMiss) -> Result<Bytes, SqlError> {
+        let started_at = Instant::now();
+        task.count_wait();
+        task.get_resources().usage.run_ticket.take();
+        let data = self.store.load_page(miss).await?;
+        task.record_page_wait(started_at);
+        Ok(data)
+    }
+
+    async fn provide_page(
+        &mut self,
+        task: &dyn PageTask,
+        number: PageNumber,
+        min_read_ahead_count: u32,
+    ) -> Result<(StampedPage, Option<Instant>), SqlError> {
+        let (version, mut page, mut wait_start) = (self.version, None, None);
         let block = number / PAGES_PER_BLOCK;
         let mut numbers = block * PAGES_PER_BLOCK..=block * PAGES_PER_BLOCK + (PAGES_PER_BLOCK - 1);
         if !(self.store).read_cached(number, version.lsn, |it| page = Some(it.clone())) {
-            let read_ahead_count = self.read_ahead.record_miss(number);
+            let read_ahead_count = self.read_ahead.record_miss(number, min_read_ahead_count);
             let miss = PageMiss {
-                number,
-                version,
                 read_ahead_count,
+                ..PageMiss::new(number, version)
             };
-            let started_at = tokio::time::Instant::now();
-            task.count_wait();
-            task.get_resources().usage.run_ticket.take();
-            let data = self.store.load_page(miss).await?;
-            task.record_page_wait(started_at);
+            wait_start = Some(Instant::now());
+            let data = self.wait_for_miss(task, miss).await?;
             page = <&Page>::try_from(&*data).ok().map(StampedPage::copy_from);
             numbers = number..=number.saturating_add(read_ahead_count);
         } else if self.last_block.replace(block) == Some(block) {
@@ -125,7 +259,9 @@ impl PageProvider {
             numbers = number..=number;
         }
         (self.store.cache.borrow_mut()).publish_pages(numbers, version.lsn);
-        let _ = (request.reply).send(page.expect("the store has checked the size of the page"));
-        Ok(())
+        Ok((
+            page.expect("the store has checked the size of the page"),
+            wait_start,
+        ))
     }
 }

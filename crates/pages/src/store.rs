@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tenure_protocol::outcome::RecordOrigin;
+use futures::future::{Shared, try_join_all};
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::{Lsn, SqlError, SqlState};
@@ -17,7 +18,7 @@ use tenure_sql::schema::ScanResult;
 use tokio::task::yield_now;
 
 use crate::cache::{PageCache, Version};
-use crate::fetch::{FetchTable, PageMiss, PageRequest};
+use crate::fetch::{FetchFuture, FetchTable, PageMiss, PageRequest};
 use crate::header::{HEADER_PAGE, read_form_record, write_form_record};
 use crate::index_pages::IndexPages;
 use crate::staging::StagedRun;
@@ -94,29 +95,39 @@ impl PageStore {
         true
     }
 
-    /// Fetches the page, and caches it with the others of its request.
+    /// Like [`Self::read_cached`], for a read that only precedes the page's use.
+    pub(crate) fn peek_cached(&self, number: PageNumber, lsn: Lsn) -> Option<StampedPage> {
+        self.cache.borrow_mut().peek_page(number, lsn).cloned()
+    }
+
+    /// Fetches the page, and caches it with the others of its request and of `miss`.
     pub fn load_page(
         self: &Rc<Self>,
         miss: PageMiss,
     ) -> impl Future<Output = Result<Bytes, SqlError>> + use<> {
         self.miss_count.update(|count| count + 1);
-        let (request, response) =
-            (self.fetches).request_page(&self.cache.borrow(), &self.storage, miss);
-        let store = self.clone();
+        let (cache, store) = (self.cache.borrow(), self.clone());
+        let number = miss.number;
+        let fetches = match miss.other_numbers.is_empty() {
+            true => vec![self.fetches.request_page(&cache, &self.storage, &miss)],
+            false => self.fetches.request_batch(&cache, &self.storage, miss),
+        };
         async move {
             // The yield lets the other requests of this turn add their misses.
             yield_now().await;
-            store.accept_response(&request, &response.await?, miss.number)
+            let store = &store;
+            let receive = |(request, response): (Rc<PageRequest>, Shared<FetchFuture>)| async move {
+                let pages = response.await?;
+                store.accept_response(&request, &pages)?;
+                let index = (request.page_numbers.borrow().iter()).position(|it| *it == number);
+                Ok::<_, SqlError>(index.map(|index| pages[index].clone()))
+            };
+            let pages = try_join_all(fetches.into_iter().map(receive)).await?;
+            Ok((pages.into_iter().flatten().next()).expect("a request has the page"))
         }
     }
 
-    /// Returns the page `number` of the response.
-    fn accept_response(
-        &self,
-        request: &PageRequest,
-        pages: &[Bytes],
-        number: PageNumber,
-    ) -> Result<Bytes, SqlError> {
+    fn accept_response(&self, request: &PageRequest, pages: &[Bytes]) -> Result<(), SqlError> {
         let page_numbers = request.page_numbers.borrow();
         if pages.len() != page_numbers.len() {
             let message = format!(
@@ -128,14 +139,17 @@ impl PageStore {
         }
         if !request.is_installed.get() {
             let mut cache = self.cache.borrow_mut();
-            for (&number, data) in page_numbers.iter().zip(pages.iter()) {
-                cache.install_page(number, request.version.lsn, check_page_size(number, data)?);
+            for (index, (&number, data)) in page_numbers.iter().zip(pages.iter()).enumerate() {
+                let (lsn, page) = (request.version.lsn, check_page_size(number, data)?);
+                match index < request.demanded_count.get() {
+                    true => cache.install_page(number, lsn, page),
+                    false => cache.install_page_on_probation(number, lsn, page),
+                }
             }
             request.is_installed.set(true);
             self.fetches.record_response(request);
         }
-        let index = page_numbers.iter().position(|other| *other == number);
-        Ok(pages[index.expect("the request has the page")].clone())
+        Ok(())
     }
 
     /// Commits `pages`, which were derived from the version at `base_lsn`. Runs on a coroutine.
@@ -283,7 +297,7 @@ impl PageStore {
     }
 }
 
-fn check_page_size(number: PageNumber, data: &[u8]) -> Result<&Page, SqlError> {
+pub(crate) fn check_page_size(number: PageNumber, data: &[u8]) -> Result<&Page, SqlError> {
     data.try_into().map_err(|_| {
         let message = format!(
             "page {number} has {} bytes instead of {PAGE_SIZE}",

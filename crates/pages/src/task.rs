@@ -20,7 +20,7 @@ pub trait PageTask: CoroutineTask {
     fn get_remote_pages(&self) -> Option<Rc<RemotePages>>;
 
     /// Returns whether the read must fail, so that the task fetches the page outside SQLite.
-    fn try_defer_miss(&self, miss: PageMiss) -> bool;
+    fn try_defer_miss(&self, miss: &PageMiss) -> bool;
 
     fn check_write_access(&self) -> Result<(), SqlError>;
 

@@ -7,6 +7,7 @@
 //! SQLite keeps pages for as long as it holds its shared lock. The view records their version, and
 //! refuses every read, write and commit at another one.
 
+mod misses;
 mod size_limit;
 mod spill;
 
@@ -16,15 +17,14 @@ use std::rc::Rc;
 
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
 use tenure_protocol::{ClusterVersion, Lsn, SqlError, SqlState};
-use tenure_runtime::coroutine::{check_progress, suspend_until};
+use tenure_runtime::coroutine::check_progress;
 use tenure_runtime::limits::{Limits, create_limit_error};
 use tenure_runtime::memory::Reservation;
-use tenure_runtime::task::create_stop_error;
 use tenure_sql::schema::FormRecord;
 
+use self::misses::Probe;
 use self::size_limit::SizeLimit;
 use crate::cache::Version;
-use crate::fetch::PageMiss;
 use crate::header::{
     COUNTERS, HEADER_PAGE, STORED_FORMS_FIELD, is_equivalent, read_form_record, read_oid_floor,
     restore_change_counter, write_oid_floor,
@@ -81,6 +81,10 @@ pub struct PageView {
     /// The header counters as SQLite last read or wrote them.
     sqlite_counters: Cell<[u8; 16]>,
     read_ahead: RefCell<ReadAhead>,
+    /// The next leaves of a scan that are not cached, in its order.
+    scanned_leaves: RefCell<Vec<PageNumber>>,
+    /// Present during [`Self::run_probe`].
+    probe: RefCell<Option<Probe>>,
     /// The reads of committed pages.
     read_count: Cell<u64>,
 }
@@ -102,6 +106,8 @@ impl PageView {
             sqlite_cache_lsn: Cell::new(None),
             sqlite_counters: Cell::new(STALE_COUNTERS),
             read_ahead: RefCell::default(),
+            scanned_leaves: RefCell::default(),
+            probe: RefCell::default(),
             read_count: Cell::new(0),
         }
     }
@@ -307,8 +313,7 @@ impl PageView {
             copy_if_changed(&page);
             return Ok(());
         }
-        let mut version = self.version.get();
-        version.page_count = version.page_count.min(self.get_base_page_count());
+        let version = self.get_base_version();
         if number > version.page_count {
             target.fill(0);
             return Ok(());
@@ -324,32 +329,21 @@ impl PageView {
                 .with_task(|task| task.add_read_pages(READS_PER_PROGRESS_CHECK));
             check_progress()?;
         }
-        if !self
-            .store
-            .read_cached(number, version.lsn, &mut copy_if_changed)
-        {
-            if let Some(pages) = self
-                .store
-                .with_task(|task| task.get_remote_pages())
-                .flatten()
-            {
-                return pages.read_page(number).map(|page| copy_if_changed(&page));
-            }
-            let miss = PageMiss {
-                number,
-                version,
-                read_ahead_count: self.read_ahead.borrow_mut().record_miss(number),
-            };
-            if self.store.with_task(|task| task.try_defer_miss(miss)) == Some(true) {
-                return Err(create_stop_error());
-            }
-            let started_at = tokio::time::Instant::now();
-            let page = suspend_until(self.store.load_page(miss))??;
-            self.store
-                .with_task(|task| task.record_page_wait(started_at));
-            target.copy_from_slice(&page[range]);
+        if self.probe.borrow().is_some() {
+            return self
+                .probe_page(number, version.lsn)
+                .map(|page| copy_if_changed(&page));
+        }
+        if !(self.store).read_cached(number, version.lsn, &mut copy_if_changed) {
+            copy_if_changed(&self.read_uncached_page(number, version)?);
         }
         Ok(())
+    }
+
+    fn get_base_version(&self) -> Version {
+        let mut version = self.version.get();
+        version.page_count = version.page_count.min(self.get_base_page_count());
+        version
     }
 
     /// Returns the page count without the overlay and any private pages.
@@ -484,6 +478,10 @@ impl PageView {
 }
 
 impl File for PageView {
+    fn as_page_view(&self) -> Option<&PageView> {
+        Some(self)
+    }
+
     fn read(&self, offset: u64, target: &mut [u8]) -> Result<(), SqlError> {
         self.read_stamped(offset, target, &BufferStamp::default())
     }

@@ -261,13 +261,7 @@ impl Database {
         for _ in 0..MAX_SCHEMA_TREE_DEPTH {
             let (version, mut numbers) = (store.get_head(), self.list_schema_pages());
             numbers.retain(|number| !store.cache.borrow().contains_page(*number, version.lsn));
-            let load_page = |number| {
-                store.load_page(PageMiss {
-                    number,
-                    version,
-                    read_ahead_count: 0,
-                })
-            };
+            let load_page = |number| store.load_page(PageMiss::new(number, version));
             join_all(numbers.into_iter().map(load_page)).await;
         }
     }

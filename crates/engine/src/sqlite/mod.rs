@@ -13,6 +13,7 @@ mod handle;
 mod imported;
 mod index_build;
 mod key_hook;
+mod lookahead;
 mod page_snapshots;
 mod pager_cache;
 mod pragma;

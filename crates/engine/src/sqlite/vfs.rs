@@ -8,18 +8,21 @@ use std::rc::Rc;
 use std::{ptr, slice};
 
 use rusqlite::ffi;
-use tenure_pages::{BufferStamp, File};
+use tenure_pages::{BufferStamp, File, PageView};
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::clock::get_unix_time_us;
 use tenure_runtime::coroutine::report_failure;
 
 use super::discarded_journal::DiscardedJournal;
+use super::lookahead::enable_lookahead;
 use super::pager_cache::PagerCache;
 use super::temp_file::TempFile;
 use crate::task::{Task, with_current_task};
 
 pub const VFS_NAME: &CStr = c"tenure";
+/// The result of a read in a probe whose page is not cached. The pager only passes it on.
+pub(super) const SKIPPED_READ_CODE: c_int = ffi::SQLITE_NOTFOUND;
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
 const SECTOR_SIZE: c_int = 512;
 
@@ -59,19 +62,35 @@ pub(super) fn attach_main_file(
     file: Rc<dyn File>,
     cache: Option<Rc<PagerCache>>,
 ) {
+    // SAFETY: the connection is open, and the `Rc` of its file keeps it on this thread.
+    unsafe {
+        let main_file = find_main_file(connection.handle());
+        ((*main_file).file, (*main_file).cache) = (file, cache);
+        enable_lookahead(connection.handle());
+    }
+}
+
+/// # Safety
+///
+/// `connection` must be open.
+pub(super) unsafe fn get_main_file(connection: *mut ffi::sqlite3) -> Rc<dyn File> {
+    unsafe { (*find_main_file(connection)).file.clone() }
+}
+
+unsafe fn find_main_file(connection: *mut ffi::sqlite3) -> *mut OpenFile {
     let mut main_file: *mut OpenFile = ptr::null_mut();
     // SAFETY: the file control stores a pointer to the open main file, whose type the assertion checks.
     unsafe {
         let argument = (&raw mut main_file).cast();
         ffi::sqlite3_file_control(
-            connection.handle(),
+            connection,
             ptr::null(),
             ffi::SQLITE_FCNTL_FILE_POINTER,
             argument,
         );
         assert!(ptr::eq((*main_file).base.pMethods, &METHODS));
-        ((*main_file).file, (*main_file).cache) = (file, cache);
     }
+    main_file
 }
 
 static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
@@ -225,6 +244,9 @@ unsafe extern "C" fn read_file(
         )
     };
     let result = file.read_stamped(offset as u64, target, stamp);
+    if result.is_err() && file.as_page_view().is_some_and(PageView::take_skipped_read) {
+        return SKIPPED_READ_CODE;
+    }
     // An I/O error would roll back the whole transaction, even in a statement that only reads.
     let is_canceled = result
         .as_ref()

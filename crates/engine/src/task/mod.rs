@@ -7,6 +7,7 @@
 mod context;
 mod coroutine;
 mod environment;
+mod lookahead;
 mod misses;
 mod nested;
 mod page_access;
@@ -26,6 +27,7 @@ use tenure_runtime::task::{CallbackFailure, ResourceUsage, TaskControl, create_s
 pub use self::context::{SharedBudgets, TaskContext};
 pub use self::coroutine::{run_coroutine, with_current_task};
 use self::environment::StatementEnvironment;
+pub use self::lookahead::{Lookahead, get_lookahead_flag};
 use self::misses::MissDeferral;
 pub use self::page_access::with_page_task;
 pub use self::placement::Placement;

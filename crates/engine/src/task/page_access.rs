@@ -21,7 +21,7 @@ impl PageTask for Task {
         self.remote_pages.clone()
     }
 
-    fn try_defer_miss(&self, miss: PageMiss) -> bool {
+    fn try_defer_miss(&self, miss: &PageMiss) -> bool {
         Task::try_defer_miss(self, miss)
     }
 

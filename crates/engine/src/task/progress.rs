@@ -77,6 +77,7 @@ pub struct StepProgress {
     /// Mostly for pages.
     pub wait_count: Cell<u32>,
     page_wait_time: Cell<Duration>,
+    pub lookahead: super::lookahead::LookaheadCell,
     /// One for about 10 µs of work since its query started. Unlike CPU time, this excludes any stall of the thread.
     pub check_count: Cell<u32>,
     /// Its CPU time, without the stalls of the thread.
@@ -120,6 +121,7 @@ impl StepProgress {
         self.access_count.set(0);
         self.observation.set(None);
         self.page_wait_time.take();
+        self.lookahead.reset();
     }
 
     pub fn restart_attempt(&self) {
@@ -141,6 +143,7 @@ impl StepProgress {
     }
 
     pub fn record_page_wait(&self, started_at: Instant) {
+        self.lookahead.record_miss();
         self.page_wait_time
             .update(|time| time + started_at.elapsed());
     }

@@ -55,6 +55,7 @@ mod lock_queues;
 mod locking_cursors;
 mod locks;
 mod long_loops;
+mod lookahead;
 mod many_statements;
 mod memory_growth;
 mod memory_limits;

@@ -5,6 +5,7 @@ use std::ffi::{CStr, c_int};
 use std::ptr;
 
 use rusqlite::ffi::{SQLITE_INTERNAL, sqlite3_errstr};
+use tenure_pages::PageView;
 use tenure_protocol::SqlError;
 use tenure_runtime::coroutine::record_work;
 use tenure_sql::map_error;
@@ -14,11 +15,15 @@ use super::ffi::{self, BtCursor, KeyInfo};
 use super::hook::KnownTree;
 use super::stored::{CodeResult, StoredTree, check_code};
 use crate::sqlite::Handle;
+use crate::sqlite::lookahead::{convert_failure, load_probed_pages, run_if_due};
 use crate::sqlite::statement::convert_string;
+use crate::sqlite::vfs::SKIPPED_READ_CODE;
 use crate::task::with_current_task;
 
 /// The cost of one seek and one change of a page, in the unit of [`record_work`].
 const CHANGE_COST: usize = 2048;
+/// Bounds the seeks that one miss causes if the other leaves are cached.
+const MAX_CHANGES_PER_PAGE: usize = 8;
 
 struct WriteCursor {
     raw: *mut BtCursor,
@@ -39,8 +44,23 @@ impl Handle {
         // SAFETY: the connection is open.
         check_code(unsafe { ffi::tenure_begin_page_writes(self.get_raw()) })
             .map_err(convert_code)?;
-        (changes.chunk_by(|left, right| left.tree == right.tree))
-            .try_for_each(|changes| self.apply_to_tree(changes[0].tree, changes))
+        let mut remaining_changes = changes;
+        for tree_changes in changes.chunk_by(|left, right| left.tree == right.tree) {
+            with_current_task(|task| {
+                task.context
+                    .row_trackers
+                    .record_writes(tree_changes[0].tree, tree_changes)
+            });
+            let (_cursor, mut stored) = self.open_write_cursor(tree_changes[0].tree)?;
+            for change in tree_changes {
+                record_work(CHANGE_COST + change.new_record.as_ref().map_or(0, |it| it.len()))?;
+                self.load_changed_pages(remaining_changes)
+                    .map_err(convert_code)?;
+                apply_change(&mut stored, change).map_err(convert_code)?;
+                remaining_changes = &remaining_changes[1..];
+            }
+        }
+        Ok(())
     }
 
     /// Leaves SQLite's transaction open on the temp database. Runs on a coroutine.
@@ -56,8 +76,50 @@ impl Handle {
         unsafe { ffi::tenure_roll_back_main_database(self.get_raw()) };
     }
 
-    fn apply_to_tree(&self, tree: TreeId, changes: &[RowWrite]) -> Result<(), SqlError> {
-        with_current_task(|task| task.context.row_trackers.record_writes(tree, changes));
+    /// After a miss, fetches the leaves of the next `changes` together.
+    fn load_changed_pages(&self, mut changes: &[RowWrite]) -> CodeResult<()> {
+        let load_pages = |view: &PageView, _: &mut _| {
+            let max_count = view.get_max_lookahead_count();
+            changes = &changes[..changes.len().min(max_count * MAX_CHANGES_PER_PAGE)];
+            load_probed_pages(view, || {
+                changes = &changes[..self.probe_changes(view, changes, max_count)?];
+                Ok(())
+            })
+        };
+        // SAFETY: the connection is open.
+        unsafe { run_if_due(self.get_raw(), load_pages) }
+    }
+
+    /// Seeks the entries of `changes` until the probe lacks `max_page_count` pages. Returns how many it has sought.
+    fn probe_changes(
+        &self,
+        view: &PageView,
+        changes: &[RowWrite],
+        max_page_count: usize,
+    ) -> CodeResult<usize> {
+        let mut change_count = 0;
+        for tree_changes in changes.chunk_by(|left, right| left.tree == right.tree) {
+            let (cursor, mut stored) = self
+                .open_write_cursor(tree_changes[0].tree)
+                .map_err(convert_failure)?;
+            for change in tree_changes {
+                if view.count_probed_pages() >= max_page_count {
+                    return Ok(change_count);
+                }
+                record_work(CHANGE_COST).map_err(convert_failure)?;
+                match stored.seek_entry(&change.key, change.get_record()) {
+                    // SAFETY: the cursor is open.
+                    Err(SKIPPED_READ_CODE) => unsafe { ffi::tenure_clear_stored(cursor.raw) },
+                    result => drop(result?),
+                }
+                change_count += 1;
+            }
+        }
+        Ok(change_count)
+    }
+
+    /// The second result must not be used after the first is dropped.
+    fn open_write_cursor(&self, tree: TreeId) -> Result<(WriteCursor, StoredTree), SqlError> {
         let KnownTree { schema, index_name } =
             self.get_tree_hook().with_tree(tree, KnownTree::clone)?;
         let mut cursor = WriteCursor {
@@ -65,7 +127,7 @@ impl Handle {
             key_info: ptr::null_mut(),
         };
         // SAFETY: the connection has a write transaction, and `cursor` outlives `stored`.
-        let mut stored = unsafe {
+        let stored = unsafe {
             let (raw, key_info) = (&mut cursor.raw, &mut cursor.key_info);
             check_code(ffi::tenure_open_tree(
                 self.get_raw(),
@@ -77,11 +139,7 @@ impl Handle {
             .map_err(convert_code)?;
             StoredTree::new(cursor.raw, schema)
         };
-        for change in changes {
-            record_work(CHANGE_COST + change.new_record.as_ref().map_or(0, |it| it.len()))?;
-            apply_change(&mut stored, change).map_err(convert_code)?;
-        }
-        Ok(())
+        Ok((cursor, stored))
     }
 }
 

@@ -128,6 +128,7 @@ unsafe extern "C" {
         size: c_int,
         order: c_int,
     ) -> c_int;
+    pub fn tenure_clear_stored(cursor: *mut BtCursor);
     pub fn tenure_delete_stored(cursor: *mut BtCursor) -> c_int;
     pub fn tenure_set_tree_hook(connection: *mut sqlite3, hook: *const c_void, mode: HookMode);
     pub fn tenure_begin_page_writes(connection: *mut sqlite3) -> c_int;

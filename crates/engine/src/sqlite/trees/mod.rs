@@ -9,11 +9,11 @@ mod callbacks;
 mod claims;
 mod cte_write_conflicts;
 mod cursor;
-mod ffi;
+pub(super) mod ffi;
 mod filter;
 mod hook;
 mod lock_functions;
-mod stored;
+pub(super) mod stored;
 #[cfg(test)]
 mod tests;
 
