@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tenure_protocol::outcome::RecordOrigin;
 use futures::future::{Shared, try_join_all};
+use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::{Lsn, SqlError, SqlState};
