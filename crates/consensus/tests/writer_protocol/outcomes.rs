@@ -264,6 +264,14 @@ fn commit_without_a_record_is_neither_revealed_nor_denied_before_the_next_record
 }
 
 #[test]
+fn commit_that_only_one_acceptor_has_is_not_confirmed() {
+    let mut cluster = Cluster::start();
+    cluster.is_message_lost = |acceptor, _| acceptor != "a";
+    assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
+    assert_eq!(query_outcomes(&mut cluster, OLD, &[0]), []);
+}
+
+#[test]
 fn late_attach_does_not_revive_the_connection_of_a_resolved_request() {
     let mut cluster = Cluster::start();
     assert_eq!(query_outcomes(&mut cluster, OLD, &[0]), [NotCommitted]);
