@@ -37,18 +37,9 @@ impl Deref for FaultCluster {
 
 impl FaultCluster {
     pub async fn start(arguments: &[&str]) -> Self {
-        Self::start_with_executable(None, arguments).await
-    }
-
-    /// `None` is this build.
-    pub async fn start_with_executable(executable: Option<&str>, arguments: &[&str]) -> Self {
         let gateways = format!("--gateways={GATEWAY_COUNT}");
         let common = ["--no-restart", "--compute=small=3", &gateways];
-        let mut cluster = TestCluster::new(&[&common, arguments].concat(), &[]);
-        if let Some(executable) = executable {
-            cluster.install_executable(executable);
-        }
-        cluster.start_again().await;
+        let cluster = TestCluster::start(&[&common, arguments].concat()).await;
         let cluster = Self {
             proxied_nodes: None,
             cluster,

@@ -1,4 +1,4 @@
-//! P8 after an upgrade and during a drain. `random_mix` has outages in sequence.
+//! P8 after a zone joins and during a drain. `random_mix` has outages in sequence.
 
 use serde_json::json;
 
@@ -6,7 +6,7 @@ use crate::cluster::FaultCluster;
 use crate::promises::Faults;
 use crate::quiet_database::QuietDatabase;
 use crate::run::Run;
-use crate::support::{RELEASED_TENURE, TENURE, wait_until};
+use crate::support::wait_until;
 use crate::zone_layout::{get_zone, list_unspread_databases};
 
 async fn wait_for_risk_gauge(cluster: &FaultCluster, expected: u64) {
@@ -34,48 +34,31 @@ async fn wait_for_database_count(cluster: &FaultCluster, id: &str, expected: u64
 }
 
 #[tokio::test]
-async fn logs_that_version_4_left_in_two_zones_are_spread_without_a_client_error() {
-    let cluster =
-        FaultCluster::start_with_executable(Some(RELEASED_TENURE), &["--acceptors=6"]).await;
+async fn logs_from_before_the_third_zone_are_spread_without_a_client_error() {
+    let cluster = FaultCluster::start(&["--acceptors=6"]).await;
     let add_zone = |id: &str, argv: &mut Vec<String>| {
         argv.push(format!("--failure-domain=zone-{}", get_zone(id)));
     };
-    for id in cluster.list_node_ids("acceptor") {
-        cluster.kill_node(&id).await;
-        cluster.start_nodes_with(&[id], add_zone).await;
-    }
     let quiet = QuietDatabase::create(&cluster, "quiet").await;
     let first_zone = ["acceptor-1", "acceptor-4"];
     cluster.kill_nodes(&first_zone).await;
     for id in first_zone {
         wait_for_database_count(&cluster, id, 0).await;
+        let response = cluster.delete(&format!("/v1/nodes/{id}")).await;
+        response.expect_status(204);
     }
 
-    let upgrade = |id: &str, argv: &mut Vec<String>| {
-        argv[0] = TENURE.to_owned();
-        add_zone(id, argv);
-    };
     for id in cluster.list_all_node_ids() {
         if !first_zone.contains(&id.as_str()) {
             cluster.kill_node(&id).await;
-            cluster.start_nodes_with(&[id], upgrade).await;
+            cluster.start_nodes_with(&[id], add_zone).await;
         }
     }
     let run = Run::start(&cluster).await;
-    cluster.start_nodes_with(&first_zone, upgrade).await;
     assert_eq!(list_unspread_databases(&cluster, 1).await.len(), 3);
     wait_for_risk_gauge(&cluster, 3).await;
-    cluster
-        .wait_for_notice("move after `tenure cluster upgrade`")
-        .await;
 
-    assert!(
-        cluster
-            .run_cli(&["cluster", "upgrade"])
-            .await
-            .status
-            .success()
-    );
+    cluster.start_nodes_with(&first_zone, add_zone).await;
     wait_for_risk_gauge(&cluster, 0).await;
     assert_eq!(list_unspread_databases(&cluster, 1).await, [""; 0]);
     assert_eq!(cluster.get_database("quiet").await["state"], "stopped");

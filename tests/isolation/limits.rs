@@ -3,7 +3,7 @@
 use tokio_postgres::Error;
 
 use crate::support::{TestCluster, get_sqlstate, wait_for_value};
-use crate::{CLUSTER_ARGUMENTS, Tenant, limit_memory, restart_with_flags, start_cluster};
+use crate::{Tenant, limit_memory, restart_with_flags, start_cluster};
 
 const MIB: usize = 1 << 20;
 
@@ -99,18 +99,6 @@ async fn size_limits_refuse_the_statement_and_lose_nothing() {
         .execute("INSERT INTO items (body) VALUES ($1)", &[&body])
         .await;
     assert_refused(result, "54000", "33554432");
-    tenant.commit_and_check().await;
-}
-
-/// A later version spills such a transaction instead.
-#[tokio::test]
-async fn cluster_version_4_limits_the_size_of_a_transaction() {
-    let cluster = TestCluster::start_old_build(CLUSTER_ARGUMENTS).await;
-    disable_node_budgets(&cluster).await;
-    let mut tenant = Tenant::create(&cluster, "shop").await;
-    let sql = format!("INSERT INTO items (body) {}", format_rows(250, MIB));
-    let result = tenant.session.batch_execute(&sql).await;
-    assert_refused(result, "54000", "pages that the transaction changed");
     tenant.commit_and_check().await;
 }
 

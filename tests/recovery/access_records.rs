@@ -128,17 +128,6 @@ async fn page_server_that_joins_later_records_a_password_reset() {
     .await;
 }
 
-/// Returns the id of the second database, which is newer than the backup.
-pub async fn delete_name_twice(live: &TestCluster) -> Value {
-    Ledger::create(live, "shop").await;
-    create_backup(live).await;
-    expect_success(live, &["db", "delete", "shop", "--yes"]).await;
-    Ledger::create(live, "shop").await;
-    let id = live.get_database("shop").await["id"].clone();
-    expect_success(live, &["db", "delete", "shop", "--yes"]).await;
-    id
-}
-
 pub async fn assert_last_database_has_name(live: &TestCluster, expected_id: &Value) {
     let test_cluster = test_restore_without_tombstones(live).await;
     let actual = test_cluster.get_database("shop").await;

@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
-use crate::support::{RELEASED_TENURE, TENURE, TestCluster, wait_until};
+use crate::support::{LAST_RELEASE_TENURE, TENURE, TestCluster, wait_until};
 use crate::upgrades::replace_process;
 
 /// Offsets from the base port that a cluster with three controllers leaves unused.
@@ -126,7 +126,7 @@ async fn replacement_is_refused_while_its_predecessor_runs() {
 #[tokio::test]
 async fn controllers_on_empty_directories_do_not_commit_a_rolling_upgrade() {
     let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
-    cluster.install_executable(RELEASED_TENURE);
+    cluster.install_executable(LAST_RELEASE_TENURE);
     cluster.start_again().await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     cluster.install_executable(TENURE);
@@ -147,7 +147,7 @@ async fn controllers_on_empty_directories_do_not_commit_a_rolling_upgrade() {
     ids.iter().for_each(|id| cluster.start_node(id));
     cluster.wait_for_node_state("acceptor-1", "up").await;
 
-    cluster.install_executable(RELEASED_TENURE);
+    cluster.install_executable(LAST_RELEASE_TENURE);
     replace_process(&cluster, "acceptor-1", None).await;
     ledger.stop(&cluster).await;
     ledger.assert_complete(&cluster).await;

@@ -59,13 +59,6 @@ async fn large_record_outlasts_eight_connection_resets() {
     commit_through_resets(start_cluster(&[]).await, 80, RESET_OFFSET / 8).await;
 }
 
-/// Cluster version 4 stages nothing, so each reset starts the transfer of all 64 MB again.
-#[tokio::test]
-async fn large_record_of_cluster_version_4_outlasts_eight_connection_resets() {
-    let cluster = TestCluster::start_old_build(&["--no-restart", "--compute", "small=1"]).await;
-    commit_through_resets(cluster, 640, RESET_OFFSET).await;
-}
-
 async fn commit_through_resets(cluster: TestCluster, row_count: usize, reset_offset: u64) {
     let id = "acceptor-2";
     let address = get_flag(&cluster, id, "--listen");

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use serde::Deserialize;
 use serde_json::json;
 use tokio_postgres::{Client, Error};
 
 use crate::support::{TestCluster, TestDatabase, get_sqlstate, wait_for_value};
 
-#[derive(Clone)]
+#[derive(Clone, Deserialize)]
 pub struct Ledger {
     pub database: TestDatabase,
     last_id: i64,
@@ -32,6 +33,12 @@ impl Ledger {
         session.batch_execute(sql).await.unwrap();
         ledger.insert_rows(&session, 10).await;
         ledger
+    }
+
+    /// Reads the ledger `name` of a fixture.
+    pub fn load(cluster: &TestCluster, name: &str) -> Self {
+        let path = cluster.get_data_path().join(format!("{name}.ledger.json"));
+        serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
     }
 
     /// Repeats the attempt while the database cannot start.

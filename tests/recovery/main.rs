@@ -29,7 +29,6 @@ mod nodes;
 mod operator;
 mod outdated_stores;
 mod overlapping_restores;
-mod released_handoffs;
 mod released_stores;
 mod released_upgrade;
 mod replaced_acceptors;
@@ -44,7 +43,6 @@ mod store_copies;
 mod store_ownership;
 mod suspension;
 mod trusted_disks;
-mod uncommitted_upgrades;
 mod upgrades;
 
 use support::{TestCluster, wait_until};

@@ -10,7 +10,7 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
-use crate::stopped_upgrades::{start_version_3_cluster, upgrade_stopped_cluster};
+use crate::stopped_upgrades::{finish_upgrade, load_stopped_cluster};
 use crate::store_copies::*;
 use crate::support::{TestCluster, wait_until};
 
@@ -211,8 +211,8 @@ async fn page_server_that_missed_a_move_refuses_the_previous_store() {
 
 #[tokio::test]
 async fn previous_store_is_refused_after_an_upgrade_from_cluster_version_3() {
-    let mut cluster = start_version_3_cluster(&[]).await;
-    upgrade_stopped_cluster(&mut cluster).await;
+    let cluster = load_stopped_cluster("branch-at-version-3", &[]).await;
+    finish_upgrade(&cluster).await;
     assert_previous_store_is_refused(cluster, false).await;
 }
 

@@ -1,4 +1,4 @@
-//! A rolling upgrade, a rollback and a second upgrade from the binaries of earlier releases.
+//! A rolling upgrade, a rollback and a second upgrade from the binary of the last release.
 
 use std::num::NonZeroUsize;
 
@@ -8,28 +8,17 @@ use tenure_protocol::ClusterVersion;
 
 use crate::disasters::*;
 use crate::ledger::Ledger;
-use crate::operator::{expect_success, wait_for_log, wait_for_node_list};
-use crate::stopped_upgrades::{start_version_3_cluster, upgrade_stopped_cluster};
+use crate::operator::{expect_success, wait_for_node_list};
 use crate::support::{
-    LAST_RELEASE_TENURE, RELEASED_TENURE, TENURE, TestCluster, query_integer, stop_error_free_load,
-    wait_until,
+    LAST_RELEASE_TENURE, TENURE, TestCluster, query_integer, stop_error_free_load, wait_until,
 };
 use crate::upgrades::replace_process;
 
 #[tokio::test]
-async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
-    upgrade_under_load(RELEASED_TENURE).await;
-}
-
-#[tokio::test]
 async fn a_cluster_of_the_last_release_is_upgraded_under_load_without_a_client_error() {
-    upgrade_under_load(LAST_RELEASE_TENURE).await;
-}
-
-async fn upgrade_under_load(released_executable: &str) {
     let arguments = ["--no-restart", "--compute", "small=2", "--gateways", "2"];
     let mut cluster = TestCluster::new(&arguments, &[]);
-    cluster.install_executable(released_executable);
+    cluster.install_executable(LAST_RELEASE_TENURE);
     cluster.start_again().await;
     let options = LoadOptions {
         workload: Workload::Transactions,
@@ -47,7 +36,7 @@ async fn upgrade_under_load(released_executable: &str) {
     let mut running = Ledger::create(&cluster, "running").await;
 
     let mut ids = Vec::from_iter(cluster.manifest.nodes.iter().map(|node| node.id.clone()));
-    for executable in [TENURE, released_executable, TENURE] {
+    for executable in [TENURE, LAST_RELEASE_TENURE, TENURE] {
         cluster.install_executable(executable);
         // The gateways go first in an upgrade, and last in a rollback.
         ids.sort_by_key(|id| id.starts_with("gateway") != (executable == TENURE));
@@ -78,14 +67,8 @@ async fn upgrade_under_load(released_executable: &str) {
 
 #[tokio::test]
 async fn handoffs_to_and_from_a_release_repeat_no_id() {
-    for released_executable in [RELEASED_TENURE, LAST_RELEASE_TENURE] {
-        assert_ids_increase_across_builds(released_executable).await;
-    }
-}
-
-async fn assert_ids_increase_across_builds(released_executable: &str) {
     let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
-    cluster.install_executable(released_executable);
+    cluster.install_executable(LAST_RELEASE_TENURE);
     cluster.start_again().await;
     let database = cluster.create_database("shop", json!({})).await;
     let mut client = cluster.connect(&database).await;
@@ -96,9 +79,9 @@ async fn assert_ids_increase_across_builds(released_executable: &str) {
     }
     // This build leaves some of the sequences unused, so their floors must pass through it or its stop.
     for (executable, table_count, has_stop) in [
-        (released_executable, 3, false),
+        (LAST_RELEASE_TENURE, 3, false),
         (TENURE, 1, false),
-        (released_executable, 2, false),
+        (LAST_RELEASE_TENURE, 2, false),
         (TENURE, 1, true),
         (TENURE, 3, false),
     ] {
@@ -125,48 +108,6 @@ async fn assert_ids_increase_across_builds(released_executable: &str) {
     }
 }
 
-#[tokio::test]
-async fn disk_from_before_an_earlier_releases_restore_does_not_join() {
-    let mut cluster = start_version_3_cluster(&[]).await;
-    let mut ledger = Ledger::create(&cluster, "ledger").await;
-    create_backup(&cluster).await;
-    let ids = cluster.list_node_ids("controller");
-    let paths = Vec::from_iter(ids.iter().map(|id| cluster.get_node(id).data_dir.unwrap()));
-    for (id, path) in ids.iter().zip(&paths) {
-        cluster.kill_node(id).await;
-        std::fs::rename(path, path.with_extension("outdated")).unwrap();
-    }
-    ids.iter().for_each(|id| cluster.start_node(id));
-    cluster.get("/v1/nodes").await.expect_status(200);
-    restore_backup(&cluster, ACCEPTORS).await;
-    let mut created = Ledger::create(&cluster, "created").await;
-
-    // The peers first have not applied their logs, and then are running.
-    upgrade_stopped_cluster(&mut cluster).await;
-    for (index, restarted_ids) in [(0, &ids[..]), (1, &ids[1..2])] {
-        for id in restarted_ids {
-            cluster.kill_node(id).await;
-        }
-        if restarted_ids.len() == 1 {
-            cluster.wait_for_node_state(&ids[index], "down").await;
-        }
-        cluster.wipe_node(&ids[index]);
-        std::fs::rename(paths[index].with_extension("outdated"), &paths[index]).unwrap();
-        restarted_ids.iter().for_each(|id| cluster.start_node(id));
-        wait_for_log(
-            &cluster,
-            &ids[index],
-            "moved a catalog from before a restore",
-        )
-        .await;
-        cluster.wait_for_node_state(&ids[index], "up").await;
-    }
-    assert!(!paths[2].join("raft.replaced-1").exists());
-    cluster.kill_node(&ids[2]).await;
-    ledger.assert_complete(&cluster).await;
-    created.assert_complete(&cluster).await;
-}
-
 /// Loses the catalog while only the controllers are upgraded, and expects their restore to fail.
 async fn fail_restore_during_upgrade() -> (TestCluster, Ledger) {
     let arguments = [
@@ -177,7 +118,7 @@ async fn fail_restore_during_upgrade() -> (TestCluster, Ledger) {
         "1",
     ];
     let mut cluster = TestCluster::new(&arguments, &[]);
-    cluster.install_executable(RELEASED_TENURE);
+    cluster.install_executable(LAST_RELEASE_TENURE);
     cluster.start_again().await;
     crate::wait_for_disk_records(&cluster).await;
     let ledger = Ledger::create(&cluster, "ledger").await;
@@ -210,7 +151,7 @@ async fn restore_during_an_upgrade_succeeds_with_controllers_of_the_last_release
         cluster.restart_node(id).await;
         wait_for_node_list(&cluster, &format!("{id}: ")).await;
     }
-    cluster.install_executable(RELEASED_TENURE);
+    cluster.install_executable(LAST_RELEASE_TENURE);
     wipe_nodes(&cluster, "controller").await;
     restore_backup(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
@@ -224,39 +165,7 @@ async fn restore_during_an_upgrade_succeeds_with_controllers_of_the_last_release
 }
 
 #[tokio::test]
-async fn unowned_sequence_of_a_release_is_readable_after_the_upgrade() {
-    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
-    cluster.install_executable(RELEASED_TENURE);
-    cluster.start_again().await;
-    let database = cluster.create_database("shop", json!({})).await;
-    let session = cluster.connect(&database).await;
-    session
-        .batch_execute("CREATE SEQUENCE tickets")
-        .await
-        .unwrap();
-    drop(session);
-    cluster.stop_writer("shop").await;
-    cluster.stop(rustix::process::Signal::TERM).await;
-    cluster.install_executable(TENURE);
-    cluster.start_again().await;
-    expect_success(&cluster, &["cluster", "upgrade"]).await;
-    let session = cluster.connect(&database).await;
-    wait_until("the writer has the new version", async || {
-        let sql = "CREATE TYPE color AS ENUM ('red')";
-        session.batch_execute(sql).await.is_ok()
-    })
-    .await;
-    let query_of_dump = "SELECT last_value, is_called FROM public.tickets";
-    session.batch_execute(query_of_dump).await.unwrap();
-    let change = "ALTER SEQUENCE tickets INCREMENT BY 2; SELECT nextval('tickets')";
-    session.batch_execute(change).await.unwrap();
-    let value = tenure_test_support::query_integer(&session, "SELECT nextval('tickets')").await;
-    assert_eq!(value.unwrap(), 3);
-}
-
-#[tokio::test]
-#[should_panic(expected = "the update has replaced the converted price")]
-async fn known_issue_reader_from_the_last_release_cannot_overwrite_an_exclusive_change() {
+async fn reader_from_the_last_release_cannot_overwrite_an_exclusive_change() {
     let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
     cluster.install_executable(LAST_RELEASE_TENURE);
     cluster.start_again().await;
@@ -281,14 +190,12 @@ async fn known_issue_reader_from_the_last_release_cannot_overwrite_an_exclusive_
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cursor has repeated a row")]
-async fn known_issue_cursor_from_the_last_release_repeats_no_row_after_a_wrong_filter() {
+async fn cursor_from_the_last_release_continues_after_its_fetched_rows() {
     let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
     cluster.install_executable(LAST_RELEASE_TENURE);
     cluster.start_again().await;
     let database = cluster.create_database("shop", json!({})).await;
     let client = cluster.connect(&database).await;
-    // That release omits the row without a tag. So it has evaluated only the filter of `tagged` correctly.
     for sql in [
         "CREATE TABLE item(id bigint PRIMARY KEY, tag text); INSERT INTO item VALUES (1, NULL), (2, 'a'), (3, 'b')",
         "BEGIN; DECLARE items CURSOR FOR SELECT id FROM item WHERE ROW(tag) IS DISTINCT FROM NULL ORDER BY id",
@@ -296,14 +203,13 @@ async fn known_issue_cursor_from_the_last_release_repeats_no_row_after_a_wrong_f
     ] {
         client.batch_execute(sql).await.unwrap();
     }
-    for sql in ["FETCH items", "FETCH tagged"] {
-        assert_eq!(query_integer(&client, sql).await.unwrap(), 2);
+    for (sql, expected) in [("FETCH items", 1), ("FETCH tagged", 2)] {
+        assert_eq!(query_integer(&client, sql).await.unwrap(), expected);
     }
     cluster.install_executable(TENURE);
     for id in cluster.list_node_ids("compute") {
         replace_process(&cluster, &id, None).await;
     }
     assert_eq!(query_integer(&client, "FETCH tagged").await.unwrap(), 3);
-    let id = query_integer(&client, "FETCH items").await.ok();
-    assert_ne!(id, Some(2), "the cursor has repeated a row");
+    assert_eq!(query_integer(&client, "FETCH items").await.unwrap(), 2);
 }

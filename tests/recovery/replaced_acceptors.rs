@@ -2,16 +2,12 @@
 
 use std::fs;
 
-use serde_json::json;
-
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::restore_tests::start_restore_test;
 use crate::start_cluster;
-use crate::stopped_upgrades::{
-    install_current_build, start_version_3_cluster, upgrade_stopped_cluster,
-};
+use crate::stopped_upgrades::{finish_upgrade, load_stopped_cluster};
 use crate::support::{TIMEOUT, TestCluster, get_sqlstate, wait_until};
 
 const SURVIVORS: &str = "acceptor-1,acceptor-3";
@@ -202,12 +198,8 @@ async fn replacement_gets_no_commit_until_the_store_has_its_record() {
 
 #[tokio::test]
 async fn restore_refuses_a_disk_that_was_replaced_before_the_upgrade() {
-    let mut cluster = start_version_3_cluster(&["--page-servers", "1"]).await;
-    Ledger::create(&cluster, "ledger").await;
-    create_backup(&cluster).await;
-    swap_disks(&cluster).await;
-    wait_for_second_recovery(&cluster, "acceptor-1").await;
-    upgrade_stopped_cluster(&mut cluster).await;
+    let cluster = load_stopped_cluster("replaced-disk", &["--page-servers", "1"]).await;
+    finish_upgrade(&cluster).await;
     let path = get_store_path(&cluster).join("acceptors/acceptor-1");
     wait_until("the disk is recorded", async || path.exists()).await;
     wipe_nodes(&cluster, "controller").await;
@@ -215,27 +207,14 @@ async fn restore_refuses_a_disk_that_was_replaced_before_the_upgrade() {
     expect_refusal(&cluster, REPLACEMENT_ERROR).await;
 }
 
-/// Starts a cluster of version 3 with a backup that lacks acceptor-2, which is then added.
-async fn start_released_cluster_with_added_acceptor() -> TestCluster {
-    let cluster = start_version_3_cluster(&["--page-servers", "1"]).await;
-    expect_success(&cluster, &["db", "delete", "demo", "--yes"]).await;
-    cluster.kill_node("acceptor-2").await;
-    cluster.wait_for_node_state("acceptor-2", "down").await;
-    expect_success(&cluster, &["node", "remove", "acceptor-2"]).await;
-    create_backup(&cluster).await;
-    cluster.start_node("acceptor-2");
-    cluster.wait_for_node_state("acceptor-2", "up").await;
-    cluster
-}
-
-/// Upgrades every node but acceptor-2, and leaves the controllers empty.
-async fn upgrade_survivors(cluster: &mut TestCluster) {
-    install_current_build(cluster);
+/// Starts every node of `scenario` but acceptor-2, with empty controllers.
+async fn upgrade_survivors(scenario: &str) -> TestCluster {
+    let cluster = load_stopped_cluster(scenario, &["--page-servers", "1"]).await;
+    (cluster.list_node_ids("controller").iter()).for_each(|id| cluster.wipe_node(id));
     let nodes = cluster.manifest.nodes.iter();
-    for node in nodes.filter(|node| node.role != "controller" && node.id != "acceptor-2") {
-        cluster.restart_node(&node.id).await;
-    }
-    wipe_nodes(cluster, "controller").await;
+    (nodes.filter(|node| node.id != "acceptor-2")).for_each(|node| cluster.start_node(&node.id));
+    cluster.wait_for_node_state("compute-small-1", "up").await;
+    cluster
 }
 
 async fn expect_refusal_with_empty_peer(cluster: &TestCluster) {
@@ -255,9 +234,8 @@ async fn assert_only_trusted_disks_are_restored(cluster: &TestCluster, mut ledge
 
 #[tokio::test]
 async fn restore_refuses_a_replaced_disk_before_cluster_version_4() {
-    let mut cluster = start_version_3_cluster(&["--page-servers", "1"]).await;
-    let ledger = lose_catalog_after_disk_swap(&cluster).await;
-    upgrade_survivors(&mut cluster).await;
+    let cluster = upgrade_survivors("replaced-disk").await;
+    let ledger = Ledger::load(&cluster, "ledger");
     assert_only_trusted_disks_are_restored(&cluster, ledger).await;
 }
 
@@ -284,34 +262,14 @@ async fn restore_with_every_acceptor_reports_lost_records_and_survives_a_replace
 
 #[tokio::test]
 async fn restore_refuses_a_replaced_disk_beside_a_lost_acceptor_that_the_backup_lacks() {
-    let mut cluster = start_released_cluster_with_added_acceptor().await;
-    let mut ledger = Ledger::create(&cluster, "ledger").await;
-    swap_disks(&cluster).await;
-    wait_for_second_recovery(&cluster, "acceptor-1").await;
-    commit_and_lose_catalog(&cluster, &mut ledger).await;
-    upgrade_survivors(&mut cluster).await;
+    let cluster = upgrade_survivors("added-acceptor").await;
     swap_disks(&cluster).await;
     expect_refusal_with_empty_peer(&cluster).await;
 }
 
 #[tokio::test]
 async fn restore_refuses_a_replaced_disk_beside_an_empty_acceptor_that_the_backup_lacks() {
-    let mut cluster = start_released_cluster_with_added_acceptor().await;
-    let database = cluster.create_database("ledger", json!({})).await;
-    swap_disks(&cluster).await;
-    wait_for_second_recovery(&cluster, "acceptor-1").await;
-    cluster.kill_node("acceptor-3").await;
-    let session = cluster.connect(&database).await;
-    let sql = "CREATE TABLE entries (id int)";
-    session.batch_execute(sql).await.unwrap();
-    for id in ["acceptor-2", "compute-small-1"] {
-        cluster.kill_node(id).await;
-    }
-    wipe_nodes(&cluster, "controller").await;
-    for id in ["acceptor-3", "compute-small-1"] {
-        cluster.start_node(id);
-    }
-    upgrade_survivors(&mut cluster).await;
+    let cluster = upgrade_survivors("added-acceptor-late-log").await;
     swap_disks(&cluster).await;
     expect_refusal_with_empty_peer(&cluster).await;
 }

@@ -20,12 +20,12 @@ const SETUP: &str = "
 /// A definition, a statement that uses it, and whether it must be accepted.
 #[rustfmt::skip]
 const DEFINITIONS: [(&str, &str, bool); 9] = [
-    (r#"CREATE TABLE checked (word text COLLATE "C" CHECK (word ~ '^\S+$'))"#, "INSERT INTO checked VALUES ('é')", false),
-    (r"ALTER TABLE words ADD CHECK (word ~ '\S')", "INSERT INTO words VALUES ('é')", false),
-    (r"CREATE INDEX ON words (regexp_replace(word, '\w', ''))", "DELETE FROM words", false),
-    ("CREATE INDEX ON words (initcap(word))", "PRAGMA integrity_check", false),
+    (r#"CREATE TABLE checked (word text COLLATE "C" CHECK (word ~ '^\S+$'))"#, "INSERT INTO checked VALUES ('é')", true),
+    (r"ALTER TABLE words ADD CHECK (word ~ '\S')", "INSERT INTO words VALUES ('é')", true),
+    (r"CREATE INDEX ON words (regexp_replace(word, '\w', ''))", "DELETE FROM words", true),
+    ("CREATE INDEX ON words (initcap(word))", "PRAGMA integrity_check", true),
     (r#"CREATE DOMAIN token AS text CHECK (VALUE COLLATE "C" ~ '\S'); CREATE TYPE entry AS (token token)"#, "SELECT '(é)'::entry", false),
-    ("CREATE TRIGGER add_line AFTER INSERT ON orders BEGIN INSERT INTO lines VALUES (NEW.id); END", "INSERT INTO orders VALUES (NULL)", false),
+    ("CREATE TRIGGER add_line AFTER INSERT ON orders BEGIN INSERT INTO lines VALUES (NEW.id); END", "INSERT INTO orders VALUES (NULL)", true),
     (r"CREATE INDEX ON words (initcap(plain), regexp_replace(plain, '\w', ''))", "PRAGMA integrity_check", true),
     ("CREATE VIEW bytes AS SELECT coalesce(plain::bytea, ''::bytea) FROM words", "TABLE bytes", true),
     ("CREATE INDEX ON words (upper(word), regexp_replace(word, '[a-z]', ''))", "PRAGMA integrity_check", true),
@@ -168,10 +168,8 @@ async fn definition_is_refused_or_works_on_the_last_release() {
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }
 
-/// The last release records no OID that it has shown in a transaction that was rolled back.
 #[tokio::test]
-#[should_panic(expected = "the OID is reused")]
-async fn known_issue_writer_skips_an_oid_that_the_last_release_has_rolled_back() {
+async fn writer_skips_an_oid_that_the_last_release_has_rolled_back() {
     let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
     cluster.install_executable(LAST_RELEASE_TENURE);
     cluster.start_again().await;

@@ -1,6 +1,6 @@
-//! Rolling upgrades from cluster version 4 to 5.
+//! Rolling upgrades from cluster version 6 to 7.
 //!
-//! The old build is this one with version 4 as its newest, so its decoders refuse all that version 5 adds.
+//! The old build is this one with version 6 as its newest, so its decoders refuse all that version 7 adds.
 
 use std::num::NonZeroUsize;
 use std::pin::pin;
@@ -23,8 +23,8 @@ use crate::support::{
     stop_error_free_load, wait_for_value, wait_until,
 };
 
-const NEW_BUILD: Build = ("new", 4, 5);
-const FUTURE_BUILD: Build = ("future", 5, 5);
+const NEW_BUILD: Build = ("new", 6, 7);
+const FUTURE_BUILD: Build = ("future", 7, 7);
 const UPGRADE: &[&str] = &["cluster", "upgrade"];
 const SUSPEND: &[&str] = &["db", "suspend", "tenant"];
 
@@ -92,8 +92,7 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
     switch_builds(&first_ids, NEW_BUILD).await;
     // After this restart, the old controller follows a new leader.
     switch_builds(&["controller-3"], OLD_BUILD).await;
-    expect_failure(cluster, UPGRADE, "gateway-1 (version 4)").await;
-    assert_new_setting_refused(cluster).await;
+    expect_failure(cluster, UPGRADE, "gateway-1 (version 6)").await;
     tenant.assert_complete(cluster).await;
     switch_builds(&first_ids, OLD_BUILD).await;
 
@@ -107,12 +106,11 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
     );
     switch_builds(&all_ids, NEW_BUILD).await;
     let status = cluster.get("/v1/cluster").await.expect_status(200);
-    assert_eq!([&status["version"], &status["available_version"]], [4, 5]);
-    assert_new_setting_refused(cluster).await;
+    assert_eq!([&status["version"], &status["available_version"]], [6, 7]);
     tenant.insert_rows(&tenant_session, 1).await;
     for id in &all_ids {
         assert!(
-            !cluster.read_log(id).contains("using cluster version 5"),
+            !cluster.read_log(id).contains("using cluster version 7"),
             "{id}"
         );
     }
@@ -125,7 +123,7 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
         Some("55000")
     );
     for id in &all_ids {
-        wait_for_log(cluster, id, "using cluster version 5").await;
+        wait_for_log(cluster, id, "using cluster version 7").await;
     }
     expect_success(cluster, &["db", "resume", "tenant"]).await;
     tenant.assert_complete(cluster).await;
@@ -169,33 +167,6 @@ async fn every_role_is_upgraded_rolled_back_and_upgraded_under_load_without_a_cl
     assert_only_conflicts(&result);
 }
 
-async fn assert_new_setting_refused(cluster: &TestCluster) {
-    for settings in [
-        serde_json::json!({"default_isolation": "read_committed"}),
-        serde_json::json!({"idle_lease_timeout_ms": 0}),
-        serde_json::json!({"max_size_bytes": 1 << 20}),
-    ] {
-        let response = cluster.patch("/v1/databases/tenant", settings).await;
-        let body = response.expect_status(409).to_string();
-        assert!(body.contains("needs cluster version 5"), "{body}");
-    }
-    for (call, body) in [
-        ("restore", serde_json::json!({"lsn": 0})),
-        (
-            "logins",
-            serde_json::json!({"name": "analyst", "access": "read_only"}),
-        ),
-    ] {
-        let response = cluster
-            .post(&format!("/v1/databases/tenant/{call}"), body)
-            .await;
-        assert_eq!(
-            response.expect_status(409)["error"]["code"],
-            "cluster_version_too_old"
-        );
-    }
-}
-
 async fn expect_refused_start(cluster: &TestCluster, id: &str, build: Build, expected: &str) {
     cluster.install_build(build);
     cluster.restart_node(id).await;
@@ -217,25 +188,25 @@ async fn a_build_without_the_cluster_version_is_refused_with_the_reason() {
     }
 
     switch_build(cluster, "acceptor-1", OLD_BUILD).await;
-    let too_new = "too new: it supports cluster version 5, and the cluster has version 4";
+    let too_new = "too new: it supports cluster version 7, and the cluster has version 6";
     expect_refused_start(cluster, "acceptor-1", FUTURE_BUILD, too_new).await;
     cluster.wait_for_node_state("acceptor-1", "down").await;
     // The node list shows a refused node as down before the catalog records that.
     wait_until("the refusal names the node as down", async || {
-        let text = expect_failure(cluster, UPGRADE, "by acceptor-1 (version 4").await;
-        text.contains("by acceptor-1 (version 4, down).")
+        let text = expect_failure(cluster, UPGRADE, "by acceptor-1 (version 6").await;
+        text.contains("by acceptor-1 (version 6, down).")
     })
     .await;
     cluster.install_build(NEW_BUILD);
     cluster.start_node("acceptor-1");
     wait_for_build(cluster, "acceptor-1", NEW_BUILD).await;
     switch_build(cluster, "gateway-1", OLD_BUILD).await;
-    expect_failure(cluster, UPGRADE, "by gateway-1 (version 4).").await;
+    expect_failure(cluster, UPGRADE, "by gateway-1 (version 6).").await;
     switch_build(cluster, "gateway-1", NEW_BUILD).await;
     expect_success(cluster, UPGRADE).await;
     expect_failure(
         cluster,
-        &["cluster", "upgrade", "--to", "4"],
+        &["cluster", "upgrade", "--to", "6"],
         "cannot be lowered",
     )
     .await;
@@ -268,8 +239,8 @@ async fn a_replaced_gateway_counts_as_old_while_its_old_process_has_a_session() 
     expect_success(cluster, &["node", "replace", "gateway-1"]).await;
     expect_failure(
         cluster,
-        &["cluster", "upgrade", "--to", "5"],
-        "gateway-1 (version 4)",
+        &["cluster", "upgrade", "--to", "7"],
+        "gateway-1 (version 6)",
     )
     .await;
 
@@ -278,7 +249,7 @@ async fn a_replaced_gateway_counts_as_old_while_its_old_process_has_a_session() 
     wait_for_build(cluster, "gateway-1", NEW_BUILD).await;
 }
 
-/// Returns a cluster of version 4 whose nodes run `NEW_BUILD`, with `OLD_BUILD` installed.
+/// Returns a cluster of version 6 whose nodes run `NEW_BUILD`, with `OLD_BUILD` installed.
 async fn prepare_rollback() -> TestCluster {
     let cluster = start_old_cluster(&["--compute", "small=2"]).await;
     for node in &cluster.manifest.nodes {
@@ -342,8 +313,8 @@ async fn upgrade_is_refused_until_the_build_of_a_gateways_successor_is_known() {
     let request_upgrade = || cluster.post("/v1/cluster/upgrade", serde_json::json!({}));
     request_upgrade().await.expect_status(409);
 
-    // This build lacks version 4, so the replacement fails.
-    fifo.write_all(b"future 5 5").await.unwrap();
+    // This build lacks version 6, so the replacement fails.
+    fifo.write_all(b"future 7 7").await.unwrap();
     drop(fifo);
     wait_for_log(cluster, "gateway-1", "the replacement failed").await;
     request_upgrade().await.expect_status(200);

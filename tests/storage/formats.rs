@@ -12,7 +12,7 @@ use tokio_postgres::SimpleQueryMessage;
 use super::*;
 
 const KILLED_CLUSTER: &str = "23ea805/killed-cluster.tar.xz";
-const RELEASES: [&str; 4] = ["23ea805", "deaca46", "48f26e56", "fdb380dc"];
+const RELEASES: [&str; 5] = ["23ea805", "deaca46", "48f26e56", "fdb380dc", "92af5969"];
 /// The released build reported `ON DELETE RESTRICT` as a trigger's error. PostgreSQL answers this.
 const CORRECTED_ANSWER: (&str, Option<&str>) =
     ("DELETE FROM products WHERE sku = 'b'", Some("23503"));

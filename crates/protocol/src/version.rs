@@ -30,7 +30,7 @@ impl ClusterVersion {
     pub const FIRST_WITH_WRITE_BUFFERS: Self = Self(5);
     pub const FIRST_WITH_STAGED_RECORDS: Self = Self(5);
     /// Earlier versions remain only in stored catalogs, which the leader upgrades.
-    pub const OLDEST_SUPPORTED: Self = Self(4);
+    pub const OLDEST_SUPPORTED: Self = Self(6);
     pub const NEWEST: Self = Self(7);
     /// The golden files of this version and earlier ones never change.
     pub const LAST_RELEASED: Self = Self(6);

@@ -76,16 +76,16 @@ async fn open_connection_is_not_used_for_a_newer_incarnation() {
 
 #[tokio::test]
 async fn outdated_build_is_called_only_until_the_next_version_is_committed() {
-    let old_secret = create_secret().with_versions(VersionRange::new(2, 4));
+    let old_secret = create_secret().with_versions(VersionRange::new(4, 6));
     let endpoint = Endpoint::from(&start_node("acceptor-1", old_secret).await);
     let secret = create_secret();
     send_ping(&Pool::new(&secret), &endpoint, None)
         .await
         .unwrap();
-    secret.raise_cluster_version(ClusterVersion(5));
+    secret.raise_cluster_version(ClusterVersion(7));
     let result = send_ping(&Pool::new(&secret), &endpoint, None).await;
     assert!(
-        matches!(result, Err(RpcError::OutdatedBuild(ClusterVersion(5)))),
+        matches!(result, Err(RpcError::OutdatedBuild(ClusterVersion(7)))),
         "{result:?}"
     );
 }

@@ -13,8 +13,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Message {
-    Pair(#[serde(with = "FieldSince::<5>")] u32, u32),
-    #[serde(with = "VariantSince::<5>")]
+    Pair(#[serde(with = "FieldSince::<7>")] u32, u32),
+    #[serde(with = "VariantSince::<7>")]
     Added(u32),
 }
 
@@ -49,23 +49,23 @@ async fn echo_pair(client: &Client<Echo>) -> Result<Message, RpcError> {
 
 #[tokio::test]
 async fn an_open_connection_switches_once_either_end_knows_of_the_commit() {
-    let (caller, server) = (create_secret(4, 5), create_secret(4, 5));
+    let (caller, server) = (create_secret(6, 7), create_secret(6, 7));
     let client = Client::new(start_node(&server).await, caller.clone());
     assert_eq!(echo_pair(&client).await.unwrap(), Message::Pair(0, 2));
-    caller.raise_cluster_version(ClusterVersion(5));
+    caller.raise_cluster_version(ClusterVersion(7));
     assert_eq!(echo_pair(&client).await.unwrap(), Message::Pair(1, 2));
-    assert_eq!(server.get_cluster_version(), ClusterVersion(5));
+    assert_eq!(server.get_cluster_version(), ClusterVersion(7));
     let response = client.call(&Message::Added(1), TIMEOUT).await;
     assert_eq!(response.unwrap(), Message::Added(1));
 }
 
 #[tokio::test]
 async fn version_of_another_cluster_applies_only_to_its_connection() {
-    for (cluster_id, expected_version) in [(0, 6), (1, 4), (2, 6)] {
-        let (caller, server) = (create_secret(4, 6), create_secret(4, 6));
+    for (cluster_id, expected_version) in [(0, 8), (1, 6), (2, 8)] {
+        let (caller, server) = (create_secret(6, 8), create_secret(6, 8));
         server.set_cluster_id(cluster_id);
         caller.set_cluster_id(2);
-        caller.raise_cluster_version(ClusterVersion(6));
+        caller.raise_cluster_version(ClusterVersion(8));
         let client = Client::new(start_node(&server).await, caller.clone());
         assert_eq!(echo_pair(&client).await.unwrap(), Message::Pair(1, 2));
         assert_eq!(
@@ -73,22 +73,22 @@ async fn version_of_another_cluster_applies_only_to_its_connection() {
             ClusterVersion(expected_version)
         );
         server.set_cluster_id(1);
-        assert_eq!(server.get_cluster_version(), ClusterVersion(4));
+        assert_eq!(server.get_cluster_version(), ClusterVersion(6));
 
         // A restore gives the caller the server's cluster.
-        caller.record_cluster_version(1, ClusterVersion(6));
+        caller.record_cluster_version(1, ClusterVersion(8));
         caller.set_cluster_id(1);
         echo_pair(&client).await.unwrap();
-        assert_eq!(server.get_cluster_version(), ClusterVersion(6));
+        assert_eq!(server.get_cluster_version(), ClusterVersion(8));
     }
 }
 
-/// As between controllers, the connection starts at version 6, which cluster 1 has not committed.
+/// As between controllers, the connection starts at version 8, which cluster 1 has not committed.
 #[tokio::test]
 async fn initial_version_of_a_connection_is_not_reported_as_committed() {
-    let (caller, server) = (create_secret(6, 6), create_secret(6, 6));
+    let (caller, server) = (create_secret(8, 8), create_secret(8, 8));
     server.set_cluster_id(1);
-    caller.record_cluster_version(2, ClusterVersion(6));
+    caller.record_cluster_version(2, ClusterVersion(8));
     let mut listener = Listener::bind("127.0.0.1:0", server.clone()).await.unwrap();
     let endpoint = Endpoint::new(listener.get_local_address().unwrap().to_string(), 0);
     let accept = async { listener.accept().await.accept_stream::<Echo>().await };
@@ -102,15 +102,15 @@ async fn initial_version_of_a_connection_is_not_reported_as_committed() {
         assert_eq!(receiver.receive().await.unwrap(), Message::Pair(1, 2));
     }
     let versions = [caller, server].map(|secret| secret.get_cluster_version());
-    assert_eq!(versions, [ClusterVersion(4); 2]);
+    assert_eq!(versions, [ClusterVersion(6); 2]);
 }
 
 #[tokio::test]
 async fn a_peer_gets_no_version_that_it_lacks_even_through_a_newer_relay() {
-    for relay in [None, Some(start_node(&create_secret(4, 5)).await.address)] {
-        let caller = create_secret(4, 5);
-        caller.raise_cluster_version(ClusterVersion(5));
-        let client = Client::with_relay(start_node(&create_secret(4, 4)).await, relay, caller);
+    for relay in [None, Some(start_node(&create_secret(6, 7)).await.address)] {
+        let caller = create_secret(6, 7);
+        caller.raise_cluster_version(ClusterVersion(7));
+        let client = Client::with_relay(start_node(&create_secret(6, 6)).await, relay, caller);
         assert_eq!(echo_pair(&client).await.unwrap(), Message::Pair(0, 2));
         let response = client.call(&Message::Added(1), TIMEOUT).await;
         assert!(matches!(response, Err(RpcError::Closed)));
@@ -119,11 +119,11 @@ async fn a_peer_gets_no_version_that_it_lacks_even_through_a_newer_relay() {
 
 #[tokio::test]
 async fn disjoint_ranges_are_refused_with_both_in_the_error() {
-    let client = Client::new(start_node(&create_secret(6, 7)).await, create_secret(4, 5));
+    let client = Client::new(start_node(&create_secret(8, 9)).await, create_secret(6, 7));
     assert_eq!(
         echo_pair(&client).await.unwrap_err().to_string(),
-        "this build is too old for the peer: it supports cluster versions 4 to 5, and the peer \
-         supports versions 6 to 7"
+        "this build is too old for the peer: it supports cluster versions 6 to 7, and the peer \
+         supports versions 8 to 9"
     );
 }
 
@@ -131,7 +131,7 @@ async fn disjoint_ranges_are_refused_with_both_in_the_error() {
 async fn the_refusal_of_version_1_is_recognized() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = Endpoint::new(listener.local_addr().unwrap().to_string(), 0);
-    let client = Client::new(endpoint, create_secret(4, 5));
+    let client = Client::new(endpoint, create_secret(6, 7));
     let refuse_client = async {
         let (mut socket, _) = listener.accept().await.unwrap();
         socket.write_u16_le(1).await.unwrap();

@@ -5,7 +5,7 @@ use super::TestCluster;
 /// A build's name, oldest version and newest version.
 pub type Build = (&'static str, u16, u16);
 
-pub const OLD_BUILD: Build = ("old", 4, 4);
+pub const OLD_BUILD: Build = ("old", 6, 6);
 
 impl TestCluster {
     pub async fn start_old_build(arguments: &[&str]) -> Self {

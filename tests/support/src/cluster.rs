@@ -15,15 +15,10 @@ use super::ports::PortRange;
 use super::{wait_for_value, wait_until};
 
 pub const TENURE: &str = concat!(env!("PROFILE_DIRECTORY"), "/tenure");
-/// The last release. `scripts/build-last-release` builds it and [`RELEASED_TENURE`].
+/// The last release. `scripts/build-last-release` builds it.
 pub const LAST_RELEASE_TENURE: &str = concat!(
     env!("WORKSPACE_DIRECTORY"),
-    "/target/test-clients/tenure-fdb380dc"
-);
-/// The oldest release that has a rolling upgrade. Its newest cluster version is 4.
-pub const RELEASED_TENURE: &str = concat!(
-    env!("WORKSPACE_DIRECTORY"),
-    "/target/test-clients/tenure-48f26e56"
+    "/target/test-clients/tenure-92af5969"
 );
 /// Cargo creates this for integration tests.
 const TEMPORARY_DIRECTORY: &str = concat!(env!("PROFILE_DIRECTORY"), "/../tmp");

@@ -30,9 +30,7 @@ use tenure_bench::{Load, LoadResult};
 
 pub use self::admin::{AdminResponse, TestDatabase};
 pub use self::builds::{Build, OLD_BUILD};
-pub use self::cluster::{
-    LAST_RELEASE_TENURE, Manifest, NodeManifest, RELEASED_TENURE, TENURE, TestCluster,
-};
+pub use self::cluster::{LAST_RELEASE_TENURE, Manifest, NodeManifest, TENURE, TestCluster};
 pub use self::deadlocks::{assert_only_conflicts, is_real_deadlock};
 pub use self::external_clients::{run_client, run_command};
 pub use self::failpoints::Failpoint;

@@ -17,7 +17,7 @@ use super::snapshot::SnapshotFile;
 use super::{Payload, StateMachine};
 use crate::catalog::Catalog;
 
-const RELEASES: [&str; 4] = ["23ea805", "deaca46", "48f26e56", "fdb380dc"];
+const RELEASES: [&str; 5] = ["23ea805", "deaca46", "48f26e56", "fdb380dc", "92af5969"];
 const IDENTITY: MemberIdentity = MemberIdentity { index: 0, count: 3 };
 
 fn assert_replay_matches_backup(

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tenure_controller::catalog::{Command, Health};
 use tenure_controller::planner::ProbeResult;
+use tenure_protocol::Role;
 use tenure_protocol::messages::links::LinkStatus;
 use tenure_protocol::messages::probe::{Probe, ProbeResponse};
-use tenure_protocol::{ClusterVersion, Role};
 
 use crate::failure_detector::Leader;
 use crate::script::{Script, build_registration};
@@ -20,13 +20,12 @@ struct Fleet {
 
 impl Fleet {
     /// The digit after the hyphen of a node's name is its zone.
-    fn new(version: ClusterVersion) -> Self {
+    fn new() -> Self {
         let mut script = Script::create_stopped();
         script.catalog = Default::default();
         for prefix in ["acceptor", "gateway", "pages", "small"] {
             for index in 10..40 {
                 let mut registration = build_registration(&format!("{prefix}-{index}"), 0);
-                registration.build.versions.newest = version;
                 registration.failure_domain = Some((index / 10).to_string());
                 script
                     .catalog
@@ -80,7 +79,7 @@ impl Fleet {
 
 #[test]
 fn idle_node_pings_one_node_of_each_role_and_zone() {
-    let fleet = Fleet::new(ClusterVersion::NEWEST);
+    let fleet = Fleet::new();
     let mut pinged_acceptors = BTreeSet::new();
     for node in fleet.probes.keys().filter(|node| node.starts_with("small")) {
         assert!(fleet.list_pinged(node, "").len() <= 9);
@@ -92,17 +91,11 @@ fn idle_node_pings_one_node_of_each_role_and_zone() {
         pinged_acceptors.extend(acceptors);
     }
     assert_eq!(pinged_acceptors.len(), 30);
-    assert_eq!(
-        Fleet::new(ClusterVersion(4))
-            .list_pinged("small-10", "")
-            .len(),
-        89
-    );
 }
 
 #[test]
 fn suspect_link_extends_the_plans_at_both_ends_until_it_heals() {
-    let mut fleet = Fleet::new(ClusterVersion::NEWEST);
+    let mut fleet = Fleet::new();
     let status = LinkStatus {
         silence: Duration::from_millis(500),
         ..LinkStatus::default()
@@ -129,7 +122,7 @@ fn suspect_link_extends_the_plans_at_both_ends_until_it_heals() {
 
 #[test]
 fn probe_lists_the_nodes_only_until_its_recipient_has_the_latest_list() {
-    let mut fleet = Fleet::new(ClusterVersion::NEWEST);
+    let mut fleet = Fleet::new();
     let count_listed = |fleet: &mut Fleet| {
         fleet.run_rounds(1);
         let probe = &fleet.probes["gateway-10"];
@@ -147,7 +140,7 @@ fn probe_lists_the_nodes_only_until_its_recipient_has_the_latest_list() {
 /// Without a relay, a follower whose link to the leader is cut cannot forward an admin call.
 #[test]
 fn follower_gets_another_follower_as_its_relay() {
-    let mut fleet = Fleet::new(ClusterVersion::NEWEST);
+    let mut fleet = Fleet::new();
     for name in ["controller-1", "controller-2", "controller-3"] {
         let mut registration = build_registration(name, 0);
         registration.role = Role::Controller;

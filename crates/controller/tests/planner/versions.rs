@@ -6,14 +6,10 @@ use tenure_controller::catalog::{
 use tenure_controller::raft::Payload;
 use tenure_protocol::{ClusterVersion, DatabaseId, UnsupportedVersion, VersionRange};
 
-use crate::script::{Script, build_create_command, build_registration};
+use crate::script::{Script, apply_command, build_create_command, build_registration};
 
-const OLD: VersionRange = VersionRange::new(4, 4);
-const NEW: VersionRange = VersionRange::new(4, 5);
-
-fn apply_command(catalog: &mut Catalog, command: Command) -> Outcome {
-    catalog.apply(catalog.get_revision().next(), command)
-}
+const OLD: VersionRange = VersionRange::new(6, 6);
+const NEW: VersionRange = VersionRange::new(6, 7);
 
 fn register_node(catalog: &mut Catalog, name: &str, versions: VersionRange) -> Outcome {
     let mut registration = build_registration(name, catalog.get_revision().0);
@@ -25,7 +21,7 @@ fn raise_version(catalog: &mut Catalog, version: u16) -> Outcome {
     apply_command(catalog, Command::RaiseVersion(ClusterVersion(version)))
 }
 
-/// Returns a catalog of version 4 in which only `gateway-1` has the old build.
+/// Returns a catalog of version 6 in which only `gateway-1` has the old build.
 fn create_mixed_catalog() -> Catalog {
     let mut catalog = Catalog::default();
     register_node(&mut catalog, "gateway-1", OLD).unwrap();
@@ -53,21 +49,21 @@ fn an_old_node_that_is_down_prevents_the_raise_until_it_is_removed() {
         health: Health::Expired,
     };
     apply_command(catalog, Command::SetHealth(vec![change])).unwrap();
-    let message = raise_version(catalog, 5).unwrap_err().to_string();
+    let message = raise_version(catalog, 7).unwrap_err().to_string();
     assert!(
-        message.contains("by gateway-1 (version 4, down)."),
+        message.contains("by gateway-1 (version 6, down)."),
         "{message}"
     );
 
     apply_command(catalog, Command::RemoveNode("gateway-1".into())).unwrap();
-    raise_version(catalog, 5).unwrap();
-    let expected = UnsupportedVersion::BuildTooOld(OLD, ClusterVersion(5));
+    raise_version(catalog, 7).unwrap();
+    let expected = UnsupportedVersion::BuildTooOld(OLD, ClusterVersion(7));
     assert_eq!(
         register_node(catalog, "gateway-1", OLD),
         Err(expected.into())
     );
     assert!(matches!(
-        raise_version(catalog, 4),
+        raise_version(catalog, 6),
         Err(CatalogError::VersionLowered { .. })
     ));
 }
@@ -78,10 +74,10 @@ fn a_rollback_that_precedes_the_raise_prevents_it() {
     register_node(catalog, "gateway-1", NEW).unwrap();
     register_node(catalog, "pages-1", OLD).unwrap();
     assert!(matches!(
-        raise_version(catalog, 5),
+        raise_version(catalog, 7),
         Err(CatalogError::NodesNotUpgraded { .. })
     ));
-    assert_eq!(catalog.get_version(), ClusterVersion(4));
+    assert_eq!(catalog.get_version(), ClusterVersion(6));
 }
 
 #[test]
@@ -93,7 +89,7 @@ fn the_old_build_can_read_every_snapshot_until_the_raise() {
 
     assert_eq!(decode_as_old(catalog).unwrap(), *catalog);
 
-    raise_version(catalog, 5).unwrap();
+    raise_version(catalog, 7).unwrap();
     assert!(decode_as_old(catalog).is_err());
 }
 
@@ -113,6 +109,6 @@ fn an_outdated_catalog_is_upgraded_although_a_node_never_returns() {
     assert_eq!(catalog.get_version(), ClusterVersion::OLDEST_SUPPORTED);
     assert_eq!(catalog.check_command_version(&command), Ok(()));
     register_node(catalog, "gateway-1", NEW).unwrap();
-    let message = raise_version(catalog, 5).unwrap_err().to_string();
-    assert!(message.contains("by acceptor-1 (version 4"), "{message}");
+    let message = raise_version(catalog, 7).unwrap_err().to_string();
+    assert!(message.contains("by acceptor-1 (version 6"), "{message}");
 }

@@ -74,6 +74,7 @@ impl Fleet {
 
     fn register_node(&mut self, id: &NodeId, zone: &str) {
         let mut registration = build_registration(id.as_str(), self.catalog.get_revision().0);
+        registration.build.versions.oldest = self.catalog.get_version();
         registration.failure_domain = (zone != "x").then(|| zone.to_owned());
         self.apply_command(Command::Register(registration));
     }

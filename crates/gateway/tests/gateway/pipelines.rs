@@ -1,9 +1,6 @@
 //! Messages that a client sends without waiting for the earlier ones' results.
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-
-use crate::cluster::{Cluster, PASSWORD};
+use crate::cluster::Cluster;
 
 #[tokio::test]
 async fn error_skips_a_query_and_all_other_messages_up_to_the_sync() {
@@ -25,32 +22,5 @@ async fn empty_named_statement_pins_no_writer() {
         client.run_query("SELECT 1").await;
         let pins = Vec::from_iter(cluster.writer.lock_state().leases.values().copied());
         assert_eq!(pins, [is_pinned], "{name}");
-    }
-}
-
-/// The scripted controller commits no version, so the gateway uses the oldest one.
-#[tokio::test]
-async fn http_write_has_a_transaction_at_version_4() {
-    let start = Cluster::start_with(|it| it.http_listen = Some("127.0.0.1:0".to_owned()));
-    let cluster = start.await.unwrap();
-    let password = PASSWORD.replace(' ', "%20");
-    for (sql, steps) in [
-        ("UPDATE a", "Begin Execute Commit"),
-        ("SELECT 1", "Execute"),
-    ] {
-        let body = format!(r#"{{"query": "{sql}", "params": []}}"#);
-        let request = format!(
-            "POST /sql HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: {}\r\n\
-             Neon-Connection-String: postgresql://shop:{password}@localhost/shop\r\n\r\n{body}",
-            body.len()
-        );
-        let mut socket = TcpStream::connect(cluster.http_address.unwrap())
-            .await
-            .unwrap();
-        socket.write_all(request.as_bytes()).await.unwrap();
-        let mut response = String::new();
-        socket.read_to_string(&mut response).await.unwrap();
-        assert!(response.starts_with("HTTP/1.1 200"), "{response}");
-        assert_eq!(cluster.writer.take_steps(), steps);
     }
 }

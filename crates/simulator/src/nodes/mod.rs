@@ -42,7 +42,8 @@ async fn register_node(role: Role) -> Revision {
     let mut registration = build_registration(node.get_id(), role, nonce);
     registration.peer = node.get_peer();
     registration.failure_domain = (get_cluster().get_zone(node)).map(|zone| format!("zone-{zone}"));
-    registration.build.versions.newest = get_cluster().scenario.cluster_version;
+    let version = get_cluster().scenario.cluster_version.0;
+    registration.build.versions = tenure_protocol::VersionRange::new(version, version);
     loop {
         let request = ControllerRequest::Register(registration.clone());
         crate::faults::inject_late_request(&request);

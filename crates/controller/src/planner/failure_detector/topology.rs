@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tenure_protocol::messages::links::PeerDirectory;
-use tenure_protocol::{ClusterVersion, NodeId, Peer, Revision, Role};
+use tenure_protocol::{NodeId, Peer, Revision, Role};
 
 use crate::catalog::{Catalog, Health, NodeEntry};
 
@@ -29,8 +29,6 @@ pub(super) struct Topology {
     /// The revision at which this leader first saw `entries`.
     revision: Revision,
     entries: Vec<NodeSummary>,
-    /// Whether nodes get a [`PeerDirectory`], without which they ping only their plan.
-    has_directories: bool,
     /// The nodes that are up. Consecutive ones are in different zones, as far as possible.
     rings: BTreeMap<Role, Vec<Peer>>,
     /// The index of each node in its ring.
@@ -39,7 +37,6 @@ pub(super) struct Topology {
 
 impl Topology {
     pub fn update_from(&mut self, catalog: &Catalog) {
-        self.has_directories = catalog.get_version() >= ClusterVersion(5);
         if catalog
             .get_nodes()
             .iter()
@@ -105,7 +102,7 @@ impl Topology {
     ) -> impl Iterator<Item = &'a Peer> {
         let rings = self.iter_callee_rings(caller.registration.role);
         let callee_count: usize = rings.map(|(_, ring)| ring.len()).sum();
-        let size = match self.has_directories && callee_count > MAX_UNSAMPLED_COUNT {
+        let size = match callee_count > MAX_UNSAMPLED_COUNT {
             true => SAMPLE_SIZE.min(ring.len()),
             false => ring.len(),
         };
