@@ -20,6 +20,7 @@ const RESTORE_FIELDS: &[Column] = &[
     ("Deleted after the backup", "/deleted_databases"),
     ("Damaged and skipped", "/skipped_databases"),
     ("Using skipped objects", "/dependent_databases"),
+    ("May lack their newest commits", "/uncertain_databases"),
 ];
 
 #[derive(Debug, clap::Subcommand)]
@@ -35,6 +36,8 @@ First restart the nodes that were added after the backup.")]
         #[command(flatten)]
         options: RestoreOptions,
     },
+    /// Let history expire again after a restore, and remove the objects of deleted databases
+    ReleaseHistory,
 }
 
 #[derive(Debug, clap::Args, serde::Serialize)]
@@ -53,8 +56,6 @@ pub struct RestoreOptions {
     /// record of that, and that all others are lost. If one was replaced, or a database lacks a
     /// majority of its acceptors, commits can be lost
     #[arg(long)]
-    // Controllers of the last release refuse an unknown field.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub trust_disks: bool,
 }
 
@@ -74,6 +75,12 @@ pub async fn run_catalog_command(invocation: Invocation<CatalogCommand>) -> anyh
         }
         CatalogCommand::Restore { file, options } => {
             restore_catalog(&client, &file, &options, output).await
+        }
+        CatalogCommand::ReleaseHistory => {
+            let response = client
+                .post(&["catalog", "release-history"], &json!({}))
+                .await?;
+            output.print_result(&response, "History expires after its retention period.")
         }
     }
 }
@@ -107,5 +114,10 @@ pub async fn restore_catalog(
     let backup: Option<Value> = read_json(file)?;
     body["backup"] = backup.with_context(|| format!("{} does not exist", file.display()))?;
     let response = client.post(RESTORE_PATH, &body).await?;
-    output.print_result(&response, &format_fields(&response, RESTORE_FIELDS))
+    let text = format!(
+        "{}\n\nThe object store frees no space until you have checked the databases and their \
+         retention periods, and run `tenure catalog release-history`.",
+        format_fields(&response, RESTORE_FIELDS).trim_end()
+    );
+    output.print_result(&response, &text)
 }

@@ -168,7 +168,8 @@ async fn supervise_cluster(directory: &ClusterDirectory, options: Options) -> an
                 directory,
                 file,
                 options.skip_damaged,
-                options.trust_disks,
+                // A new directory has no acceptor whose loss the operator could overlook.
+                options.trust_disks || !settings.is_demo_created,
             )
             .await?;
             settings.is_demo_created = true;

@@ -182,7 +182,7 @@ async fn restore_does_not_count_members_that_were_replaced_while_they_were_down(
 }
 
 #[tokio::test]
-async fn restore_needs_no_added_acceptor_of_the_one_lost_zone() {
+async fn restore_without_two_acceptors_of_one_zone_needs_consent() {
     let cluster = start_cluster(&["--zones", "3", "--acceptors", "4"]).await;
     let lost_ids = ["acceptor-1", "acceptor-4"];
     let zones = lost_ids.map(|id| get_flag(&cluster, id, "--failure-domain"));
@@ -199,7 +199,8 @@ async fn restore_needs_no_added_acceptor_of_the_one_lost_zone() {
         cluster.kill_node(id).await;
     }
     wipe_nodes(&cluster, "controller").await;
-    restore_backup(&cluster, "acceptor-2,acceptor-3").await;
+    expect_restore_failure_with(&cluster, "acceptor-2,acceptor-3", MINORITY_ERROR).await;
+    restore_with_trusted_disks(&cluster, "acceptor-2,acceptor-3").await;
     ledger.assert_complete(&cluster).await;
 }
 

@@ -213,7 +213,7 @@ async fn object_store_and_backup_alone_bring_back_what_was_uploaded() {
     )
     .await;
     fs::write(&path, text).unwrap();
-    let report = restore_backup(&cluster, ACCEPTORS).await;
+    let report = restore_with_trusted_disks(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
 
     // The backup has no pin for the branch, which must keep its ancestor's layers nevertheless.
@@ -470,6 +470,6 @@ async fn restore_accepts_a_newer_branch_after_the_loss_of_one_zone() {
         cluster.start_node(&node.id);
     }
     cluster.get("/v1/nodes").await.expect_status(200);
-    restore_backup(&cluster, &cluster.list_node_ids("acceptor").join(",")).await;
+    restore_with_trusted_disks(&cluster, &cluster.list_node_ids("acceptor").join(",")).await;
     ledger.assert_complete(&cluster).await;
 }

@@ -82,7 +82,11 @@ async fn database_without_its_index_is_damaged_and_can_be_skipped() {
     }
 
     expect_restore_failure(&cluster, "--skip-damaged").await;
-    let report = restore_with_flags(&cluster, &["--acceptors", ACCEPTORS, "--skip-damaged"]).await;
+    let report = restore_with_flags(
+        &cluster,
+        &["--acceptors", ACCEPTORS, "--skip-damaged", "--trust-disks"],
+    )
+    .await;
     assert_eq!(report["skipped_databases"], json!(["missing", "corrupt"]));
     assert_eq!(report["deleted_databases"], json!([]));
     assert_eq!(list_database_names(&cluster).await, ["demo", "intact"]);

@@ -30,7 +30,18 @@ pub async fn restore_with_trusted_disks(cluster: &TestCluster, acceptors: &str) 
     restore_with_flags(cluster, &["--acceptors", acceptors, "--trust-disks"]).await
 }
 
+/// Also releases the history, so that only the restored pins and settings keep objects.
 pub async fn restore_with_flags(cluster: &TestCluster, flags: &[&str]) -> Value {
+    let report = restore_and_hold_history(cluster, flags).await;
+    release_history(cluster).await;
+    report
+}
+
+pub async fn release_history(cluster: &TestCluster) {
+    expect_success(cluster, &["catalog", "release-history"]).await;
+}
+
+pub async fn restore_and_hold_history(cluster: &TestCluster, flags: &[&str]) -> Value {
     let path = get_backup_path(cluster);
     let command = [&["catalog", "restore", &path, "--json"], flags].concat();
     serde_json::from_str(&expect_success(cluster, &command).await).unwrap()

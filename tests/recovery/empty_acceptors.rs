@@ -90,6 +90,6 @@ async fn logs_without_records_are_no_second_history_in_a_restore() {
     .await;
     wipe_nodes(&cluster, "controller").await;
     page_servers.iter().for_each(|id| cluster.start_node(id));
-    restore_backup(&cluster, ACCEPTORS).await;
+    restore_with_trusted_disks(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
 }

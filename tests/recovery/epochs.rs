@@ -36,7 +36,7 @@ async fn page_servers_drop_the_records_of_the_previous_epoch() {
     for role in ["controller", "acceptor"] {
         wipe_nodes(&cluster, role).await;
     }
-    restore_backup(&cluster, ACCEPTORS).await;
+    restore_with_trusted_disks(&cluster, ACCEPTORS).await;
     assert_complete_across_stop(&cluster, &mut ledger).await;
 }
 
@@ -76,7 +76,7 @@ async fn restore_without_acceptors_keeps_the_records_of_bundles() {
     }
     drop(session);
     cluster.start_node_with("page-server-1", |_| {});
-    restore_backup(&cluster, ACCEPTORS).await;
+    restore_with_trusted_disks(&cluster, ACCEPTORS).await;
     assert_complete_across_stop(&cluster, &mut ledger).await;
 }
 
@@ -97,7 +97,7 @@ async fn upload_of_the_previous_epoch_that_lands_after_the_restore_is_ignored() 
     // The second upload stands for one that a paused page server finishes after the restore.
     fs::rename(&directory, &late_copy).unwrap();
     fs::rename(&early_copy, &directory).unwrap();
-    restore_backup(&cluster, ACCEPTORS).await;
+    restore_with_trusted_disks(&cluster, ACCEPTORS).await;
     copy_directory(&late_copy, &directory);
     assert_complete_across_stop(&cluster, &mut ledger).await;
 }

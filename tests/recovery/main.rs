@@ -15,6 +15,7 @@ mod failed_restores;
 mod fence_lists;
 #[cfg(target_os = "linux")]
 mod full_disks;
+mod held_history;
 mod idle_connections;
 mod interrupted_imports;
 mod interrupted_transfers;

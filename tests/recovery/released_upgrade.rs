@@ -153,7 +153,7 @@ async fn restore_during_an_upgrade_succeeds_with_controllers_of_the_last_release
     }
     cluster.install_executable(LAST_RELEASE_TENURE);
     wipe_nodes(&cluster, "controller").await;
-    restore_backup(&cluster, ACCEPTORS).await;
+    restore_and_hold_history(&cluster, &["--acceptors", ACCEPTORS]).await;
     ledger.assert_complete(&cluster).await;
     for id in ["acceptor-1", "page-server-1"] {
         cluster.wait_for_node_state(id, "up").await;

@@ -115,14 +115,12 @@ async fn no_time_selects_the_other_side_of_a_restore_on_a_host_with_a_wrong_cloc
     }
 }
 
-/// The store's time is then ignored, so both times are the leader's, as after a restore by an earlier release.
 #[tokio::test]
-async fn commit_contradicts_a_host_whose_clock_is_far_behind() {
+async fn no_time_selects_the_other_side_of_a_restore_on_a_host_that_is_far_behind() {
     check_times_around_a_restore(-3600, &["page-server-1", "controller-1"]).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the time selects another state")]
-async fn known_issue_no_time_selects_the_other_side_of_a_restore_on_a_host_that_is_far_ahead() {
+async fn no_time_selects_the_other_side_of_a_restore_on_a_host_that_is_far_ahead() {
     check_times_around_a_restore(3600, &["page-server-1", "controller-1"]).await;
 }

@@ -13,7 +13,9 @@ use crate::support::{PortRange, TestCluster, wait_until};
 
 pub async fn start_restore_test(live: &TestCluster, store_path: &Path) -> TestCluster {
     let (store, backup) = (store_path.to_str().unwrap(), get_backup_path(live));
-    start_cluster(&["--object-store", store, "--restore", &backup]).await
+    let cluster = start_cluster(&["--object-store", store, "--restore", &backup]).await;
+    release_history(&cluster).await;
+    cluster
 }
 
 #[tokio::test]

@@ -18,9 +18,7 @@ enum PinSource {
     Store,
     /// As for a branch that an earlier release created after the backup.
     None,
-    /// The same on S3, where no empty directory shows that the branch existed.
-    NoDirectory,
-    /// Like `NoDirectory`, but the acceptors have a log of the branch.
+    /// The same on S3, where no empty directory shows that the branch existed, but the acceptors have a log of the branch.
     Log,
 }
 
@@ -52,7 +50,7 @@ async fn skip_branch(source: PinSource) -> SkippedBranch {
     match source {
         PinSource::Backup => create_backup(&cluster).await,
         PinSource::Store => {}
-        PinSource::None | PinSource::NoDirectory | PinSource::Log => {
+        PinSource::None | PinSource::Log => {
             fs::remove_dir_all(get_store_path(&cluster).join("branches")).unwrap()
         }
     }
@@ -61,7 +59,7 @@ async fn skip_branch(source: PinSource) -> SkippedBranch {
     let saved_path = cluster.get_data_path().join("saved-branch");
     copy_directory(&directory, &saved_path);
     fs::remove_dir_all(directory.join("indexes")).unwrap();
-    if matches!(source, PinSource::NoDirectory | PinSource::Log) {
+    if matches!(source, PinSource::Log) {
         fs::remove_dir_all(&directory).unwrap();
     }
     restore_without_branch(&cluster).await;
@@ -141,11 +139,4 @@ async fn earlier_releases_branch_without_index_keeps_its_layers() {
 #[tokio::test]
 async fn branch_with_a_log_and_no_object_keeps_its_layers() {
     assert_branch_is_restorable(skip_branch(PinSource::Log).await).await;
-}
-
-/// Beyond the fault model: the backup, the store and the acceptors are as if the branch had never existed.
-#[tokio::test]
-#[should_panic(expected = "the skipped branch's layers were deleted")]
-async fn known_issue_branch_without_any_object_keeps_its_layers() {
-    assert_branch_is_restorable(skip_branch(PinSource::NoDirectory).await).await;
 }

@@ -203,7 +203,7 @@ async fn repeated_restore_does_not_append_the_log_of_a_copy_to_the_original() {
         wipe_nodes(&cluster, role).await;
     }
     restart_on_store(&cluster, "page-server-1", &copy_path).await;
-    restore_backup(&cluster, ACCEPTORS).await;
+    restore_with_trusted_disks(&cluster, ACCEPTORS).await;
     copied_ledger
         .insert_rows(&copied_ledger.connect(&cluster).await, 3)
         .await;

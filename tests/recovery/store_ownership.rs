@@ -27,7 +27,7 @@ async fn recreated_cluster_cannot_use_the_store_of_its_predecessor() {
     response.await.expect_status(503);
     wait_for_node_list(&cluster, "the object store belongs to cluster").await;
 
-    restore_backup(&cluster, ACCEPTORS).await;
+    restore_with_trusted_disks(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
 }
 
@@ -67,7 +67,7 @@ async fn restore_ignores_a_page_server_that_sees_an_empty_mount_point() {
     expect_restore_failure(&cluster, "no page server has the backup's object store").await;
 
     restart_on_store(&cluster, "page-server-2", &get_store_path(&cluster)).await;
-    let report = restore_backup(&cluster, ACCEPTORS).await;
+    let report = restore_with_trusted_disks(&cluster, ACCEPTORS).await;
     assert_eq!(report["deleted_databases"], json!([]));
     ledger.assert_complete(&cluster).await;
     ledger.stop(&cluster).await;
@@ -175,6 +175,6 @@ async fn restore_does_not_choose_between_the_store_and_its_copy() {
     expect_restore_failure(&cluster, "uses another copy").await;
 
     cluster.kill_node("page-server-2").await;
-    restore_backup(&cluster, ACCEPTORS).await;
+    restore_with_trusted_disks(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
 }

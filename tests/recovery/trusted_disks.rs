@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
@@ -173,4 +174,20 @@ async fn controller_with_a_torn_tail_is_trusted_only_after_it_has_caught_up() {
     cluster.restart_node(id).await;
     wait_for_log(&cluster, id, "run `tenure node trust-disk").await;
     expect_success(&cluster, &["node", "trust-disk", id]).await;
+}
+
+#[tokio::test]
+async fn restore_without_any_acceptor_needs_consent_and_names_the_databases() {
+    let cluster = start_cluster(&[]).await;
+    Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    for role in ["controller", "acceptor"] {
+        wipe_nodes(&cluster, role).await;
+    }
+    expect_restore_failure(&cluster, "acceptors: 2, such as demo, ledger").await;
+    let report = restore_with_trusted_disks(&cluster, ACCEPTORS).await;
+    assert_eq!(
+        report["uncertain_databases"],
+        serde_json::json!(["demo", "ledger"])
+    );
 }

@@ -471,6 +471,7 @@ paths:
                   idle_lease_timeout_ms: &lease_timeout { type: integer, minimum: 0, maximum: 2147483647 }
                   version: *integer
                   available_version: { type: integer, description: The newest version that every node supports }
+                  is_history_held: { type: boolean, description: Whether a restore of the catalog still keeps all history }
         default: *error
     patch:
       operationId: updateCluster
@@ -542,7 +543,7 @@ paths:
                   description: Neither add nor contact the nodes that the backup names
                 trust_disks:
                   type: boolean
-                  description: Declare that each acceptor without a record in the object store has the disk that it last ran on
+                  description: Declare that each acceptor without a record in the object store has the disk that it last ran on, and accept the loss of commits that only lost acceptors had
       responses:
         "200":
           description: What was restored
@@ -558,7 +559,13 @@ paths:
                   deleted_databases: *strings
                   skipped_databases: *strings
                   dependent_databases: *strings
+                  uncertain_databases: *strings
         default: *error
+  /v1/catalog/release-history:
+    post:
+      operationId: releaseHistory
+      summary: Let history expire again after a restore
+      responses: *cluster_responses
 
 components:
   securitySchemes:

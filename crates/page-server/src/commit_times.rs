@@ -36,22 +36,15 @@ pub async fn fetch_latest_commit_time_us(
 }
 
 /// Returns `time_us`, which another node's clock showed when `object` was written, unless the store's clock
-/// contradicts it. The two nodes may share a wrong clock, so this one only rules out a store that is far off.
+/// contradicts it. The nodes may share a wrong clock, so this one cannot rule out even a store that is far off.
 pub async fn correct_time_us(
     storage: &Storage,
     object: ObjectId,
     time_us: u64,
 ) -> Result<u64, StorageError> {
-    let (store_us, now_us) = (
-        storage.fetch_write_time_us(object).await?,
-        get_unix_time_us(),
-    );
-    let other_us = match store_us.abs_diff(now_us) <= MAX_STORE_SKEW_US {
-        true => store_us,
-        false => time_us.clamp(store_us.min(now_us), store_us.max(now_us)),
-    };
-    Ok(if other_us.abs_diff(time_us) > TOLERANCE_US {
-        other_us
+    let store_us = storage.fetch_write_time_us(object).await?;
+    Ok(if store_us.abs_diff(time_us) > TOLERANCE_US {
+        store_us
     } else {
         time_us
     })

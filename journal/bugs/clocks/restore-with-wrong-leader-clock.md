@@ -21,3 +21,7 @@ between the two commits around a restore ambiguous. So can a wrong clock of the 
 **Still open.** If no commit lies within the error, it goes unnoticed when the store shares it, or when both nodes are over 15 minutes off, which S3 refuses. Believing such a store would let one clock that is years off make every later time ambiguous.
 
 **Test.** `time_selects_its_side_of_a_restore_whose_leader_was_behind`, and those beside it. `known_issue_no_time_selects_the_other_side_of_a_restore_on_a_host_that_is_far_ahead` shows the rest.
+
+**Later.** The page server now takes the store's time however far off it is, which turns that test's wrong state into the error. A store whose clock is years off
+makes times ambiguous, but selects no wrong state. Refusing every time between the two commits around a restore was rejected: an idle database
+could then never again be read by time. If the leader, the page server and the store all share one error, the restore has that time, as a commit has its writer's.

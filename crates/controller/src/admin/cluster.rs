@@ -35,6 +35,7 @@ pub(super) struct ClusterView {
     version: ClusterVersion,
     /// The newest version that every node supports.
     available_version: ClusterVersion,
+    is_history_held: bool,
 }
 
 pub(super) async fn get_cluster(
@@ -88,6 +89,16 @@ pub(super) async fn upgrade_cluster(
     Ok(controller.read_catalog(describe_cluster))
 }
 
+pub(super) async fn release_history(
+    State(controller): State<Arc<Controller>>,
+) -> ApiResult<Json<ClusterView>> {
+    controller.confirm_leadership().await?;
+    if controller.read_catalog(Catalog::is_history_held) {
+        controller.propose_command(Command::ReleaseHistory).await?;
+    }
+    Ok(controller.read_catalog(describe_cluster))
+}
+
 /// A member of Raft applies the log even if the catalog does not have its build.
 fn list_unregistered_controllers(controller: &Controller) -> Vec<String> {
     let mut addresses = controller.replica.list_addresses();
@@ -110,6 +121,7 @@ fn describe_cluster(catalog: &Catalog) -> Json<ClusterView> {
         default_session_state: catalog.get_default_session_state(),
         default_isolation: catalog.get_default_isolation(),
         idle_lease_timeout_ms: catalog.get_idle_lease_timeout_ms(),
+        is_history_held: catalog.is_history_held(),
         version,
         available_version: iter_newest_versions(catalog)
             .min()

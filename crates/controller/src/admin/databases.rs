@@ -252,6 +252,11 @@ pub(super) async fn change_access(
 ) -> ApiResult<()> {
     controller.propose_edit(id, command).await?;
     wait_at_failpoint("edit-committed").await;
+    wait_for_access_record(controller, id).await;
+    Ok(())
+}
+
+async fn wait_for_access_record(controller: &Controller, id: DatabaseId) {
     let deadline = Instant::now() + ACCESS_RECORD_TIMEOUT;
     let is_recorded =
         |_: &Catalog, database: &Database| (!database.needs_access_record()).then_some(());
@@ -260,7 +265,6 @@ pub(super) async fn change_access(
     if let Err(error) = wait.await {
         tracing::warn!(database = %id, "{error}");
     }
-    Ok(())
 }
 
 pub(super) async fn describe_with_password(
@@ -315,6 +319,7 @@ pub(super) async fn update_database(
     if let Ok(command) = controller.read_database(id, build_command) {
         send_to_writer(&controller, id, command).await;
     }
+    wait_for_access_record(&controller, id).await;
     describe_database(&controller, id).await.map(Json)
 }
 

@@ -121,6 +121,10 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
             get(cluster::get_cluster).patch(cluster::update_cluster),
         )
         .route("/v1/cluster/upgrade", post(cluster::upgrade_cluster))
+        .route(
+            "/v1/catalog/release-history",
+            post(cluster::release_history),
+        )
         .route("/v1/store-usage", get(store_usage::list_store_usage))
         .route(
             "/v1/operator-logins",

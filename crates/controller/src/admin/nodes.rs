@@ -29,6 +29,8 @@ use crate::driver::Controller;
 use crate::planner::PROBE_INTERVAL;
 use crate::requests::RequestError;
 
+const HELD_HISTORY_NOTICE: &str = "the catalog was restored, so the object store frees no space. Check the \
+    databases and their retention periods, and run `tenure catalog release-history`";
 const RESTORE_NOTICE: &str = "waiting for the catalog's restore to finish; if it has failed, repeat \
     `tenure catalog restore` or `tenure up --restore`";
 const BUILD_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
@@ -285,11 +287,15 @@ async fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
     }));
     let obstacles = controller.obstacles.lock().clone();
     notices.extend(controller.read_catalog(|it| list_node_notices(&obstacles, it, node.get_id())));
+    let is_leader = leader_address.as_deref() == Some(&node.registration.peer.address);
+    if is_leader && controller.read_catalog(|catalog| catalog.is_history_held()) {
+        notices.push(HELD_HISTORY_NOTICE.into());
+    }
     json!({
         "id": node.get_id(),
         "role": node.registration.role,
         "state": state,
-        "is_leader": leader_address.as_deref() == Some(&node.registration.peer.address),
+        "is_leader": is_leader,
         "size": node.registration.size,
         "address": node.registration.peer.address,
         "failure_domain": node.registration.failure_domain,

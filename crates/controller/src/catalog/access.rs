@@ -1,15 +1,25 @@
-//! Has the object store record each change of a password, a login or a suspension, and each restore
-//! in place, which a restore of an older backup would otherwise undo.
+//! Has the object store record each change of a password, a login, a suspension or a setting, and each
+//! restore in place, which a restore of an older backup would otherwise undo.
 
 use tenure_protocol::messages::page_server::AccessRecord;
 use tenure_protocol::{ClusterVersion, DatabaseId, Revision, Role};
 
-use super::{Catalog, Cleanup, Database, Lifecycle};
+use super::{Catalog, Cleanup, Database, Lifecycle, NewDatabase, stored};
+
+const SETTINGS_RECORD_VERSION: ClusterVersion = ClusterVersion(7);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AccessChange {
     pub database: DatabaseId,
     pub revision: Revision,
+}
+
+/// Returns `None` for a record from before cluster version 7.
+pub fn decode_definition(
+    record: &AccessRecord,
+) -> Result<Option<NewDatabase>, stored::DecodeError> {
+    let decode = || stored::decode_value(&record.definition, ClusterVersion::NEWEST);
+    (!record.definition.is_empty()).then(decode).transpose()
 }
 
 impl Cleanup {
@@ -19,25 +29,48 @@ impl Cleanup {
 }
 
 impl Database {
-    pub fn needs_access_record(&self) -> bool {
-        self.cleanups.iter().any(Cleanup::is_access_record)
+    /// The autoscaler changes the size and a repair the acceptors, so neither counts as a setting.
+    fn has_same_settings(&self, other: &Self) -> bool {
+        let get_settings = |database: &Self| NewDatabase {
+            size: self.size,
+            acceptor_count: 0,
+            ..database.to_definition(0)
+        };
+        get_settings(self) == get_settings(other)
     }
 
-    pub fn build_access_record(&self, revision: Revision) -> Box<AccessRecord> {
-        Box::new(AccessRecord {
-            database: self.id,
-            revision,
-            name: self.name.clone(),
-            verifier: self.verifier.clone(),
-            is_suspended: self.is_suspended,
-            is_deleted: self.lifecycle == Lifecycle::Deleted,
-            logins: self.logins.to_vec(),
-            predecessor: self.get_lineage().predecessor,
-        })
+    pub fn needs_access_record(&self) -> bool {
+        self.cleanups.iter().any(Cleanup::is_access_record)
     }
 }
 
 impl Catalog {
+    pub fn build_access_record(
+        &self,
+        database: &Database,
+        revision: Revision,
+    ) -> Box<AccessRecord> {
+        Box::new(AccessRecord {
+            database: database.id,
+            revision,
+            name: database.name.clone(),
+            verifier: database.verifier.clone(),
+            is_suspended: database.is_suspended,
+            is_deleted: database.lifecycle == Lifecycle::Deleted,
+            logins: database.logins.to_vec(),
+            predecessor: database.get_lineage().predecessor,
+            definition: self.encode_definition(&database.to_definition(0)),
+        })
+    }
+
+    /// Returns the value of [`AccessRecord::definition`].
+    pub fn encode_definition(&self, definition: &NewDatabase) -> Vec<u8> {
+        if self.get_version() < SETTINGS_RECORD_VERSION {
+            return Vec::new();
+        }
+        stored::encode_value(definition, self.get_version())
+    }
+
     fn has_access_records(&self) -> bool {
         self.get_version() >= ClusterVersion(4)
     }
@@ -60,6 +93,8 @@ impl Catalog {
             Some(stored) => {
                 (&stored.verifier, &stored.logins, stored.is_suspended)
                     != (&edited.verifier, &edited.logins, edited.is_suspended)
+                    || (self.get_version() >= SETTINGS_RECORD_VERSION
+                        && !stored.has_same_settings(edited))
             }
             None => edited.get_lineage().is_record_pending,
         };

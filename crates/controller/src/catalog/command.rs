@@ -64,6 +64,8 @@ pub enum Command {
         database: DatabaseId,
         borrowed_objects: Vec<BorrowedObject>,
     },
+    /// Ends [`Catalog::is_history_held`](super::Catalog::is_history_held).
+    ReleaseHistory,
     /// Records the only object store that page servers may use. The first one stays.
     BindObjectStore(StoreOwner),
     CreateDatabase(Box<NewDatabase>),

@@ -123,9 +123,19 @@ impl Catalog {
         }
     }
 
+    /// Returns whether no state expires and no deleted database loses its objects. That lasts from a
+    /// restore of the catalog until the operator ends it, because the restored catalog may have an
+    /// outdated retention period, or lack a branch of which the store has no object.
+    pub fn is_history_held(&self) -> bool {
+        self.is_history_held
+    }
+
+    /// Returns whether a branch of `id` may use objects that have no pin.
     pub fn is_branch_pending(&self, id: DatabaseId) -> bool {
-        self.iter_creations()
-            .any(|creation| creation.ancestor == Some(id))
+        self.is_history_held
+            || self
+                .iter_creations()
+                .any(|creation| creation.ancestor == Some(id))
     }
 
     pub(super) fn begin_creation(

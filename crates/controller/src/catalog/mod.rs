@@ -47,7 +47,7 @@ use tenure_protocol::{
 };
 
 pub use acceptor_records::AcceptorRecords;
-pub use access::AccessChange;
+pub use access::{AccessChange, decode_definition};
 pub use clock_steps::{ProposalTime, Uptime};
 pub use command::{
     CatalogError, Command, DatabaseCommand, Effect, HealthChange, LimitsPatch, LogEntry,
@@ -100,9 +100,11 @@ pub struct Catalog {
     pin_counts: history::PinCounts,
     skipped_pins: history::SkippedPins,
     acceptor_records: AcceptorRecords,
-    /// The change of a password, login or suspension that the object store recorded last.
+    /// The change of a password, login, suspension or setting that the object store recorded last.
     last_recorded_access: Option<AccessChange>,
     last_store_writes: BTreeMap<NodeId, StoreWrite>,
+    /// See [`Self::is_history_held`].
+    is_history_held: bool,
     /// Set during a restore.
     restored_databases: Option<Vector<RestoredDatabase>>,
 }
@@ -201,6 +203,10 @@ impl Catalog {
             } => self.set_acceptor_disk(node, incarnation, disk),
             Command::FinishAcceptorRecord(node, revision) => {
                 self.finish_acceptor_record(&node, revision)
+            }
+            Command::ReleaseHistory => {
+                self.is_history_held = false;
+                Ok(Effect::Done)
             }
             Command::RaiseVersion(version) => self.raise_version(version),
             Command::RecordUsage(reports) => {

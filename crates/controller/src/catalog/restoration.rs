@@ -189,6 +189,7 @@ impl Catalog {
     fn finish_restoration(&mut self, fenced_acceptors: &[NodeId]) -> EditResult {
         self.nodes.expire_unfenced_acceptors(fenced_acceptors);
         self.acceptor_records.required_ids.clear();
+        self.is_history_held = self.get_version() >= ClusterVersion(7);
         for restored in self.restored_databases.take().unwrap_or_default() {
             let mut database = self.build_restored_entry(restored)?;
             if database.lifecycle != Lifecycle::Deleted {

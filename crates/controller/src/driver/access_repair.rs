@@ -44,7 +44,8 @@ impl Controller {
                 let databases = catalog
                     .iter_by_name(None, |_| true)
                     .filter(|it| (it.id == last.database) == is_last);
-                let records = databases.map(|it| it.build_access_record(catalog.get_revision()));
+                let records =
+                    databases.map(|it| catalog.build_access_record(it, catalog.get_revision()));
                 Vec::from_iter(records.map(PageServerRequest::WriteAccessRecord))
             });
             self.write_to_store(store, requests).await?;

@@ -160,11 +160,11 @@ impl Controller {
         }
     }
 
-    /// Returns `None` unless database `id` is in its grace period and has its tombstone.
+    /// Returns `None` unless database `id` is in its grace period, has its tombstone, and is not held.
     fn get_remaining_grace_period(&self, catalog: &Catalog, id: DatabaseId) -> Option<Duration> {
         let database = catalog
             .get_entry(id)
-            .filter(|entry| !entry.needs_tombstone())?;
+            .filter(|entry| !entry.needs_tombstone() && !catalog.is_history_held())?;
         // A predecessor has its successor's states from before the restore, while a call can reach them.
         let is_reachable =
             |it: &&Database| it.lifecycle != Lifecycle::Deleted || it.is_in_grace_period();

@@ -378,6 +378,7 @@ impl Controller {
                 self.work_queue.request_scan();
                 self.schedule_all_collections();
             }
+            Command::ReleaseHistory => self.schedule_all_collections(),
             Command::Register(_)
             | Command::RemoveNode(_)
             | Command::Restore(..)

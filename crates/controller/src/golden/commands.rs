@@ -339,6 +339,7 @@ impl CommandGenerator {
                 database: DatabaseId(self.draw_below(2)),
                 borrowed_objects: self.generate_objects(database.map(|it| it.id)),
             },
+            9 if catalog.is_history_held() => Command::ReleaseHistory,
             8..10 => Command::SetDraining {
                 node,
                 is_draining: self.draw_below(5) == 0,

@@ -143,14 +143,14 @@ impl Pass<'_> {
                 Call::Gateway(peer, GatewayRequest::RevokeSessions((database, revocation)))
             }
             Cleanup::RecordAccess { revision, .. } => {
-                let record = self.database.build_access_record(revision);
+                let record = self.catalog.build_access_record(self.database, revision);
                 Call::PageServer(peer, PageServerRequest::WriteAccessRecord(record))
             }
             Cleanup::DeleteLayers { revision, .. } if self.database.is_in_grace_period() => {
                 let request = PageServerRequest::WriteTombstone {
                     database,
                     name: self.database.name.clone(),
-                    access_record: Some(self.database.build_access_record(revision)),
+                    access_record: Some(self.catalog.build_access_record(self.database, revision)),
                 };
                 Call::PageServer(peer, request)
             }

@@ -24,5 +24,5 @@ mod store_takeover;
 
 pub use backup::Backup;
 pub(crate) use error::RestoreError;
-pub use plan::{Damage, DamagedDatabase, Inventory, LostAcceptors, Restoration, plan_restoration};
+pub use plan::{Damage, DamagedDatabase, Inventory, Restoration, plan_restoration};
 pub(crate) use restore::{RestoreReport, RestoreRequest, restore_catalog};

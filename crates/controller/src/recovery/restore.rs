@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::controller::Registration;
-use tenure_protocol::{Build, ClusterVersion, DatabaseId, Epoch, NodeId, Peer, Revision, Role};
+use tenure_protocol::{Build, ClusterVersion, Epoch, NodeId, Peer, Revision, Role};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
@@ -45,6 +45,8 @@ pub(crate) struct RestoreReport {
     deleted_databases: Vec<String>,
     skipped_databases: Vec<String>,
     dependent_databases: Vec<String>,
+    /// These may lack their newest commits.
+    uncertain_databases: Vec<String>,
 }
 
 /// A database that the backup lacks gets the settings of `template`. A restore that fails leaves the
@@ -201,8 +203,9 @@ async fn prepare_restore(
         // A late process may have the disk that is missing.
         controller.check_no_late_acceptor(&fenced_acceptors)?;
         controller.check_disks_are_recorded(&inventory, &backup, &databases)?;
-        check_majorities(&inventory, &backup, &databases)?;
     }
+    let uncertain_databases =
+        check_majorities(&inventory, &backup, &databases, request.trust_disks)?;
     (controller.fence_object_store(&store, &inventory, &databases)).await?;
     (controller.truncate_logs(epoch, &inventory, &databases)).await?;
     if controller.read_catalog(Catalog::requires_placements) {
@@ -257,6 +260,7 @@ async fn prepare_restore(
         deleted_databases: list_names(true, true),
         skipped_databases: Vec::from_iter(damaged_databases.into_iter().map(|it| it.name)),
         dependent_databases: dependent_names,
+        uncertain_databases,
     })
 }
 
@@ -289,26 +293,25 @@ fn build_acceptor_registration(peer: Peer, version: ClusterVersion) -> Registrat
     }
 }
 
-/// A restore without any surviving log or disk is exempt: it is known to give each database's last upload.
+/// Returns the names of the databases that may lack commits. Fails if there are any, unless `is_loss_accepted`.
 fn check_majorities(
     inventory: &Inventory,
     backup: &Catalog,
     databases: &[RestoredDatabase],
-) -> Result<(), RestoreError> {
-    let has_log = |id: &DatabaseId| {
-        (inventory.list_logs(*id).iter()).any(|(acceptor, _)| inventory.has_complete_disk(acceptor))
-    };
-    let has_survivor = inventory.logs.keys().any(has_log) || inventory.has_surviving_disk(backup);
+    is_loss_accepted: bool,
+) -> Result<Vec<String>, RestoreError> {
     let lost = inventory.list_lost_acceptors(backup);
     let uncertain = (databases.iter()).filter(|it| inventory.lacks_majority(backup, &lost, it));
     let names = Vec::from_iter(uncertain.map(|it| it.definition.name.clone()));
-    if names.is_empty() || !has_survivor {
-        return Ok(());
+    if !names.is_empty() {
+        tracing::error!(?names, "databases may lack a majority of their acceptors");
     }
-    tracing::error!(?names, "databases may lack a majority of their acceptors");
+    if names.is_empty() || is_loss_accepted {
+        return Ok(names);
+    }
     Err(RestoreError::MissingMajority {
         names,
-        lost_acceptors: Vec::from_iter(lost.ids.iter().map(ToString::to_string)),
+        lost_acceptors: Vec::from_iter(lost.iter().map(ToString::to_string)),
     })
 }
 

@@ -79,6 +79,7 @@ impl Controller {
                 is_deleted: false,
                 logins: database.logins.clone(),
                 predecessor: database.lineage.predecessor,
+                definition: self.read_catalog(|it| it.encode_definition(&database.definition)),
             }))
         };
         let mut requests = Vec::from_iter(databases.iter().filter(has_record).map(build_request));

@@ -4,7 +4,7 @@ use tenure_protocol::messages::page_server::{PageServerRequest, PageServerRespon
 use tenure_protocol::{ClusterVersion, DatabaseId, Epoch};
 
 use super::{Inventory, RestoreError};
-use crate::catalog::{Catalog, RestoredDatabase};
+use crate::catalog::{Catalog, RestoredDatabase, decode_definition};
 use crate::driver::{Controller, StoreEndpoint, extract_access_record};
 
 impl Controller {
@@ -43,6 +43,9 @@ impl Controller {
             (self.query_databases(store, ids, build_request, extract_access_record)).await?;
         for (id, record) in records {
             match record {
+                Ok(Some(record)) if decode_definition(&record).is_err() => {
+                    inventory.corrupt_access_records.insert(id, record.revision);
+                }
                 Ok(record) => inventory.access_records.extend(record.map(|it| (id, *it))),
                 Err(revision) => _ = inventory.corrupt_access_records.insert(id, revision),
             }

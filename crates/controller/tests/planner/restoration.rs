@@ -222,13 +222,13 @@ fn disk_that_has_not_caught_up_is_lost_unless_it_is_intact_and_recorded() {
         };
         inventory.disks.insert(ids[0].clone(), disk);
         let lost = inventory.list_lost_acceptors(&backup.catalog);
-        assert_eq!(lost.ids.contains(&&ids[0]), expected, "{record:?} {disk:?}");
+        assert_eq!(lost.contains(&&ids[0]), expected, "{record:?} {disk:?}");
     }
 }
 
 /// Zone `a` is lost, with acceptor-1 and acceptor-4.
 #[test]
-fn lost_zone_is_a_minority_only_while_three_zones_have_remained() {
+fn two_lost_acceptors_of_one_zone_may_be_a_majority() {
     let mut backup = Script::create_running();
     for (number, zone) in (1..).zip(["a", "b", "c", "a", "c"]) {
         let mut registration = build_registration(&format!("acceptor-{number}"), u64::MAX - 1);
@@ -238,12 +238,12 @@ fn lost_zone_is_a_minority_only_while_three_zones_have_remained() {
             .unwrap();
     }
     let log = Some((4, 9, 12));
-    for (id, zone, is_removed, is_third_lost, expected) in [
-        ("acceptor-3", "c", false, false, false),
-        ("acceptor-3", "c", true, true, false),
-        ("acceptor-3", "a", false, true, true),
-        ("acceptor-2", "a", false, false, true),
-        ("acceptor-2", "b", true, false, true),
+    for (id, zone, is_removed, is_third_lost) in [
+        ("acceptor-3", "c", false, false),
+        ("acceptor-3", "c", true, true),
+        ("acceptor-3", "a", false, true),
+        ("acceptor-2", "a", false, false),
+        ("acceptor-2", "b", true, false),
     ] {
         let record = AcceptorRecord {
             zone: Some(zone.to_owned()),
@@ -252,7 +252,7 @@ fn lost_zone_is_a_minority_only_while_three_zones_have_remained() {
         };
         let logs = [None, log, log.filter(|_| !is_third_lost), None, log];
         let actual = lacks_majority(&backup, logs, &[(id, record)]);
-        assert_eq!(actual, expected, "{id} {zone} {is_removed}");
+        assert!(actual, "{id} {zone} {is_removed}");
     }
 }
 
@@ -282,8 +282,7 @@ fn acceptors_without_a_zone_are_not_in_one_zone() {
 /// After the backup, acceptor-4 joined zone `c`, took a log with acceptor-1, and changed to zone `a`. Its
 /// record has only the last zone.
 #[test]
-#[should_panic(expected = "the two members pass for a minority")]
-fn known_issue_added_acceptor_that_changes_its_zone_ends_the_exemption() {
+fn added_acceptor_that_changes_its_zone_counts_toward_a_majority() {
     let mut backup = Script::create_running();
     for (number, zone) in (1..).zip(["a", "b", "c"]) {
         let mut registration = build_registration(&format!("acceptor-{number}"), u64::MAX - 1);
@@ -303,8 +302,7 @@ fn known_issue_added_acceptor_that_changes_its_zone_ends_the_exemption() {
 
 /// A record without a zone can also be one that the earlier release has written.
 #[test]
-#[should_panic(expected = "the lost acceptors pass for one zone")]
-fn known_issue_acceptor_that_drops_its_zone_after_a_backup_of_version_5_ends_the_exemption() {
+fn acceptor_that_drops_its_zone_after_a_backup_of_version_5_counts_toward_a_majority() {
     let (mut backup, script) = (Catalog::default(), Script::create_running());
     for (number, zone) in (1..).zip(["a", "b", "c", "a", "c"]) {
         let mut registration = build_registration(&format!("acceptor-{number}"), number);
@@ -320,7 +318,7 @@ fn known_issue_acceptor_that_drops_its_zone_after_a_backup_of_version_5_ends_the
     (inventory.newer_acceptor_records).insert("acceptor-1".into(), AcceptorRecord::default());
     let database = &plan_inventory(&script.catalog, &inventory).databases[0];
     let lost = inventory.list_lost_acceptors(&backup);
-    assert_eq!(lost.ids.len(), 2);
+    assert_eq!(lost.len(), 2);
     let is_refused = inventory.lacks_majority(&backup, &lost, database);
     assert!(is_refused, "the lost acceptors pass for one zone");
 }
@@ -352,7 +350,7 @@ fn check_unmarked_replacement(versions: VersionRange) {
         };
         inventory.disks.insert(id.clone(), disk);
         assert_eq!(
-            inventory.list_lost_acceptors(&backup).ids.contains(&&id),
+            inventory.list_lost_acceptors(&backup).contains(&&id),
             is_new
         );
     }

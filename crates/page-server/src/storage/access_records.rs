@@ -16,7 +16,7 @@ use crate::StorageError;
 const PREFIX: &str = "access";
 const MAGIC: &[u8; 4] = b"TNAC";
 /// The cluster version whose message encoding each format version, from 1 on, has.
-const ENCODINGS: [ClusterVersion; 2] = [ClusterVersion(4), ClusterVersion(5)];
+const ENCODINGS: [ClusterVersion; 3] = [ClusterVersion(4), ClusterVersion(5), ClusterVersion(7)];
 
 impl Storage {
     /// Returns once every later restore will find `record` or a newer one.
@@ -88,9 +88,13 @@ impl Storage {
     }
 }
 
-/// Uses format version 2 only for the fields that need it, which are empty before cluster version 5.
+/// Uses the oldest format version that has all of `record`. `definition` is empty before cluster version 7.
 fn encode_record(record: &AccessRecord) -> Vec<u8> {
-    let version = 1 + u16::from(!record.logins.is_empty() || record.predecessor.is_some());
+    let version = if record.definition.is_empty() {
+        1 + u16::from(!record.logins.is_empty() || record.predecessor.is_some())
+    } else {
+        3
+    };
     with_message_version(ENCODINGS[usize::from(version) - 1], || {
         encode_envelope(MAGIC, version, record)
     })
@@ -135,6 +139,7 @@ mod tests {
             is_deleted: false,
             logins: Vec::new(),
             predecessor: None,
+            definition: Vec::new(),
         };
         let expected: [&[u8]; _] = [
             &[1, 2, 1, b'a'],
@@ -163,6 +168,9 @@ mod tests {
         let (prefix, verifier) = (expected.concat(), expected[1..5].concat());
         let expected: [&[u8]; _] = [&prefix, &[1, 1, b'b'], &verifier, &[7, 1, 1, 8, 9, 10, 11]];
         assert_encoding(&record, 2, &expected.concat());
+
+        record.definition = vec![12, 13];
+        assert_encoding(&record, 3, &[expected.concat(), vec![2, 12, 13]].concat());
     }
 
     fn assert_encoding(record: &AccessRecord, version: u8, body: &[u8]) {

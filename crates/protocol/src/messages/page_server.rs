@@ -242,7 +242,7 @@ pub struct AcceptorRecord {
     pub is_removed: bool,
 }
 
-/// Who may log in to a database as of `revision`. The object store has it in this encoding.
+/// Who may log in to a database as of `revision`, and its settings. The object store has it in this encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessRecord {
     pub database: DatabaseId,
@@ -255,6 +255,9 @@ pub struct AccessRecord {
     pub logins: Vec<Login>,
     #[serde(with = "FieldSince::<5>")]
     pub predecessor: Option<Predecessor>,
+    /// The database's settings, in the catalog's stored encoding. Only controllers decode it.
+    #[serde(with = "FieldSince::<7>")]
+    pub definition: Vec<u8>,
 }
 
 /// A page server's use of the object store since its process started. Sizes are in bytes.

@@ -42,6 +42,7 @@ store_enums! {
         26 since 5 => SetIdleLeaseTimeout(timeout_ms),
         30 since 4 => SetDiskFull { node, is_full },
         31 since 4 => SetSkippedPins { database, borrowed_objects },
+        32 since 7 => ReleaseHistory,
         40 since 4 => RequireAcceptors(ids),
         41 since 4 => SetAcceptorDisk { node, incarnation, disk },
         42 since 4 => FinishAcceptorRecord(node, revision),
@@ -154,6 +155,7 @@ store_structs! {
         default_isolation since 5,
         idle_lease_timeout_ms since 5,
         writer_id_offset since 7,
+        is_history_held since 7,
     }
     AcceptorRecords { required_ids, by_node, unrecorded_ids }
     AcceptorRecord { revision, addresses, disk_ids, zone since 6, is_removed since 6 }

@@ -34,6 +34,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("set_health", Command::SetHealth(list_health_changes())),
         ("set_link_faults", Command::SetLinkFaults(vec![("c1".into(), build_link_faults())])),
         ("set_skipped_pins", Command::SetSkippedPins { database: DatabaseId(113), borrowed_objects: vec![BORROWED_OBJECT] }),
+        ("release_history", Command::ReleaseHistory),
         ("require_acceptors", Command::RequireAcceptors(vec!["a1".into()])),
         ("restore_acceptor_record", Command::Restore(Epoch(1), RestoreStep::SetAcceptorRecord("a1".into(), build_acceptor_record()))),
         ("restore_removed_acceptor_record", Command::Restore(Epoch(1), RestoreStep::SetAcceptorRecord("a1".into(), AcceptorRecord { zone: Some("z1".into()), is_removed: true, ..build_acceptor_record() }))),
@@ -174,6 +175,13 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
                     process_nonce: 116,
                     elapsed: Duration::from_secs(117),
                 }),
+                ..Catalog::default()
+            },
+        ),
+        (
+            "catalog_with_held_history",
+            Catalog {
+                is_history_held: true,
                 ..Catalog::default()
             },
         ),
@@ -399,6 +407,7 @@ fn build_catalog() -> Catalog {
         clock_steps: Vec::new(),
         leader_uptime: None,
         skipped_pins: BTreeMap::new(),
+        is_history_held: false,
         acceptor_records: AcceptorRecords::default(),
         last_recorded_access: None,
         last_store_writes: BTreeMap::new(),

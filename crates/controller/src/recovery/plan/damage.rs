@@ -20,7 +20,7 @@ pub enum Damage {
     UnreadableIndex(String),
     #[error(
         "`access/{0}/{1}` is corrupt, and is newer than the backup. Remove `access/{0}/` to restore \
-         the database without that change of its password, logins or suspension"
+         the database without that change of its password, logins, suspension or settings"
     )]
     CorruptAccessRecord(DatabaseId, Revision),
     #[error(

@@ -8,7 +8,7 @@ use tenure_protocol::messages::append::{LogExtent, LogPosition, TermHistory};
 use tenure_protocol::messages::page_server::{
     AcceptorRecord, AccessRecord, BorrowedObject, StoredDatabase, StoredIndex,
 };
-use tenure_protocol::{ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Revision, Role, Term};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Role, Term};
 
 use super::Damage;
 use crate::catalog::{Catalog, Database, NodeEntry, RestoredDatabase};
@@ -47,14 +47,6 @@ pub struct Inventory {
     pub restore_test_epochs: Vec<Epoch>,
     /// The epoch in which a restore test took the store from these acceptors.
     pub abandoned_epoch: Option<Epoch>,
-}
-
-/// The acceptors that may have had logs, and are missing or empty.
-#[derive(Clone, Debug)]
-pub struct LostAcceptors<'a> {
-    pub ids: Vec<&'a NodeId>,
-    /// Whether they are all in one zone, and each commit is in another zone too.
-    is_one_zone: bool,
 }
 
 impl Inventory {
@@ -119,49 +111,36 @@ impl Inventory {
             || databases.iter().any(lacks_copy)
     }
 
-    /// Omits the acceptors that were removed, since those had no log.
-    pub fn list_lost_acceptors<'a>(&'a self, backup: &'a Catalog) -> LostAcceptors<'a> {
+    /// Returns the acceptors that may have had logs, and are missing or empty. A removed one had no log.
+    pub fn list_lost_acceptors<'a>(&'a self, backup: &'a Catalog) -> Vec<&'a NodeId> {
         let nodes = backup.get_nodes().iter_role(Role::Acceptor);
-        let mut zones = BTreeMap::from_iter(nodes.map(|node| (node.get_id(), node.get_zone())));
-        let has_three_zones =
-            |zones: &BTreeMap<_, _>| BTreeSet::from_iter(zones.values()).len() >= 3;
-        let mut has_zone_redundancy =
-            backup.get_version() >= ClusterVersion(5) && has_three_zones(&zones);
-        let has_recorded_zones = backup.get_version() >= ClusterVersion(6);
+        let mut ids = BTreeSet::from_iter(nodes.map(NodeEntry::get_id));
         // A restore gives a removed acceptor of its backup an entry again.
-        zones.retain(|id, _| !backup.get_acceptor_records().is_removed(id));
+        ids.retain(|id| !backup.get_acceptor_records().is_removed(id));
         for (id, record) in &self.newer_acceptor_records {
             if record.is_removed {
-                zones.remove(id);
-            } else if record.zone.is_some() || has_recorded_zones || !zones.contains_key(id) {
-                let zone = record.zone.as_deref();
-                // A log can have two members in one zone after an acceptor has changed its zone.
-                has_zone_redundancy &= zones.insert(id, zone).is_none_or(|it| it == zone);
+                ids.remove(id);
+            } else {
+                ids.insert(id);
             }
         }
-        has_zone_redundancy &= has_three_zones(&zones);
         // A power loss can tear every tail, but only one can have been synced. An election with every
         // acceptor assumes that too.
-        let has_absent = zones.keys().any(|id| !self.disks.contains_key(id));
+        let has_absent = ids.iter().any(|id| !self.disks.contains_key(id));
         let is_torn = |id| self.disks.get(id).is_some_and(|disk| disk.is_damaged);
-        zones.retain(|id, _| self.has_lost_disk(backup, id) || has_absent && is_torn(*id));
-        LostAcceptors {
-            is_one_zone: has_zone_redundancy
-                && zones.values().all(Option::is_some)
-                && BTreeSet::from_iter(zones.values()).len() == 1,
-            ids: Vec::from_iter(zones.into_keys()),
-        }
+        ids.retain(|id| self.has_lost_disk(backup, id) || has_absent && is_torn(*id));
+        Vec::from_iter(ids)
     }
 
     /// Returns whether a majority of the acceptors of `database` may be among the `lost` ones. They may
     /// have made commits, or discarded records, of which no other disk knows.
     ///
     /// No number of surviving copies rules that out. A member that was replaced while it was down keeps
-    /// its copy, and nothing but the catalog has a log's membership.
+    /// its copy, and nothing but the catalog has a log's membership. Nor do their zones, which can change.
     pub fn lacks_majority(
         &self,
         backup: &Catalog,
-        lost: &LostAcceptors,
+        lost: &[&NodeId],
         database: &RestoredDatabase,
     ) -> bool {
         let acceptor_count = database.definition.acceptor_count;
@@ -174,14 +153,8 @@ impl Inventory {
         };
         let is_on_minority =
             logs.len() < acceptor_count.div_ceil(2) && logs.iter().any(has_records);
-        let may_be_majority = !lost.is_one_zone && lost.ids.len() > acceptor_count / 2;
+        let may_be_majority = lost.len() > acceptor_count / 2;
         !database.log.is_deleted() && (is_on_minority || may_be_majority)
-    }
-
-    /// Returns whether an acceptor takes part with its recorded disk, with or without logs.
-    pub fn has_surviving_disk(&self, backup: &Catalog) -> bool {
-        (self.disks.keys())
-            .any(|id| self.has_recorded_disk(backup, id) && !self.has_lost_disk(backup, id))
     }
 
     /// Returns whether `acceptor` is absent, or has not caught up since it started empty or corrupt. An

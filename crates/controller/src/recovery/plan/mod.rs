@@ -2,7 +2,7 @@
 //!
 //! The backup supplies names, passwords and settings. Which databases exist, where their logs are
 //! and how far they go comes from the acceptors, all fenced first, and from the object store. That
-//! also has the passwords, logins, suspensions and restores in place that are newer than the backup.
+//! also has the passwords, logins, suspensions, settings and restores in place that are newer than the backup.
 //!
 //! Only a tombstone or the backup shows that a database was deleted. Missing data is damage.
 
@@ -17,16 +17,18 @@ use tenure_protocol::messages::page_server::{BorrowedObject, StoredDatabase};
 use tenure_protocol::messages::usage::DataSize;
 use tenure_protocol::{DatabaseId, Epoch, Lsn, Revision, Term};
 
-use crate::catalog::{Catalog, Database, Lifecycle, NewDatabase, RestoredDatabase, RestoredLog};
+use crate::catalog::{
+    Catalog, Database, Lifecycle, NewDatabase, RestoredDatabase, RestoredLog, decode_definition,
+};
 pub use damage::{Damage, DamagedDatabase};
+pub use inventory::Inventory;
 use inventory::get_log_epoch;
-pub use inventory::{Inventory, LostAcceptors};
 use lineages::RestoredLineages;
 
 #[derive(Clone, Debug, Default)]
 pub struct Restoration {
     pub databases: Vec<RestoredDatabase>,
-    /// The databases that have the template's settings, since the backup has none of their lineage.
+    /// The databases that have the template's name, since the backup has none of their lineage.
     pub recovered_ids: BTreeSet<DatabaseId>,
     pub damaged_databases: Vec<DamagedDatabase>,
     /// The ancestors' objects that each branch without a restored entry may refer to.
@@ -45,8 +47,8 @@ impl Restoration {
     }
 }
 
-/// A database that `backup` does not know gets the settings of `template`, and its name followed by
-/// the id. The deleted databases come last, once the pins on their objects are known.
+/// A database that `backup` does not know gets the name of `template` followed by its id, and the settings
+/// of `template` unless the store has recorded its own. The deleted databases come last, once the pins on their objects are known.
 pub fn plan_restoration(
     backup: &Catalog,
     inventory: &Inventory,
@@ -67,6 +69,13 @@ pub fn plan_restoration(
         if let Some(record) = inventory.access_records.get(&id)
             && record.revision > backup.get_revision()
         {
+            if let Ok(Some(recorded)) = decode_definition(record) {
+                definition = NewDatabase {
+                    name: definition.name,
+                    acceptor_count: definition.acceptor_count,
+                    ..recorded
+                };
+            }
             (definition.verifier, is_suspended) = (record.verifier.clone(), record.is_suspended);
             logins.clone_from(&record.logins);
             if record.is_deleted && inventory.tombstones.contains(&id) {
