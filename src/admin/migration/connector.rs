@@ -1,6 +1,7 @@
 //! Connects to any database with an operator login.
 
 use std::cell::Cell;
+use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -82,6 +83,21 @@ pub fn is_certificate_error(error: &anyhow::Error) -> bool {
         .any(|cause| matches!(cause, TlsError::InvalidCertificate(_)))
 }
 
+/// Returns whether another attempt can avoid `error`, which has no SQLSTATE. That is not so if the
+/// driver cannot encode or decode a message, or the gateway refuses TLS.
+pub fn is_connection_failure(error: &anyhow::Error) -> bool {
+    let Some(driver_error) = error.downcast_ref::<tokio_postgres::Error>() else {
+        // The gateway or the admin API has not answered.
+        return true;
+    };
+    let mut io_errors = error
+        .chain()
+        .filter_map(|it| it.downcast_ref::<std::io::Error>());
+    driver_error.is_closed()
+        || io_errors
+            .any(|it| !matches!(it.kind(), ErrorKind::InvalidInput | ErrorKind::InvalidData))
+}
+
 impl<'a> Connector<'a> {
     pub async fn new(
         admin: &'a AdminClient,
@@ -135,5 +151,45 @@ impl<'a> Connector<'a> {
             .application_name("tenure db migrate")
             .keepalives_idle(CONNECT_TIMEOUT);
         Ok(config)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio_postgres::NoTls;
+
+    use super::*;
+
+    /// `AuthenticationOk` and `ReadyForQuery`.
+    const LOGIN_REPLY: &[u8] = b"R\0\0\0\x08\0\0\0\0Z\0\0\0\x05I";
+
+    #[tokio::test]
+    async fn only_a_failed_connection_is_retried() {
+        for (ssl_mode, reply, sql, expected) in [
+            (SslMode::Require, &b"N"[..], "", false),
+            (SslMode::Disable, LOGIN_REPLY, "SELECT '\0'", false),
+            (SslMode::Require, b"", "", true),
+            (SslMode::Disable, b"", "", true),
+            (SslMode::Disable, LOGIN_REPLY, "SELECT 1", true),
+        ] {
+            let (socket, mut server) = tokio::io::duplex(1024);
+            tokio::spawn(async move {
+                server.read_u8().await.unwrap();
+                server.write_all(reply).await.unwrap();
+            });
+            let attempt = async {
+                let mut config = Config::new();
+                let connecting = config
+                    .user("a")
+                    .ssl_mode(ssl_mode)
+                    .connect_raw(socket, NoTls);
+                let (client, connection) = connecting.await?;
+                tokio::spawn(connection);
+                client.batch_execute(sql).await
+            };
+            let error = anyhow::Error::from(attempt.await.unwrap_err());
+            assert_eq!(is_connection_failure(&error), expected, "{error:#}");
+        }
     }
 }

@@ -204,7 +204,10 @@ async fn apply_with_retries(connector: &Connector<'_>, script: &Script, name: &s
             None if connector::is_certificate_error(&error) => {
                 (format!("{error:#}; check --gateway-ca-file"), false)
             }
-            None => (format!("{error:#}"), true),
+            None => (
+                format!("{error:#}"),
+                connector::is_connection_failure(&error),
+            ),
         };
         if !is_transient
             || first_failure_time

@@ -328,8 +328,7 @@ impl Session {
     ) -> Outcome {
         // Only the reply to the previous `Execute` tells whether rows remain.
         self.run_batch().await?;
-        let own_tag = (statement.engine_statement).map_or(CommandTag("SHOW"), |it| it.tag);
-        let tag = tag.unwrap_or(own_tag);
+        let tag = tag.map_or_else(|| self.find_resumed_tag(statement), Ok)?;
         match cursor.filter(|cursor| self.open_cursors.contains(cursor)) {
             Some(cursor) => {
                 let row_count = if row_count == 0 {
@@ -358,6 +357,24 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Returns the tag that ends the rows of `statement`, if it has any.
+    fn find_resumed_tag(&self, statement: &Prepared) -> Outcome<CommandTag> {
+        if let Some(engine_statement) = statement.engine_statement {
+            return Ok(engine_statement.tag);
+        }
+        Ok(match classify_statement(decode_sql(&statement.sql)?)? {
+            Statement::Execute { name, .. } => {
+                // The portal outlasts a `DEALLOCATE`.
+                let executed = self.statements.get(&name).ok();
+                (executed.and_then(|it| it.engine_statement))
+                    .map_or(CommandTag::SELECT, |it| it.tag)
+            }
+            Statement::Fetch(fetch) => fetch.tag,
+            Statement::SetConfig { .. } => CommandTag::SELECT,
+            _ => CommandTag("SHOW"),
+        })
     }
 
     pub(super) fn close_target(&mut self, target: Target) {

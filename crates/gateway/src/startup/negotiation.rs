@@ -33,6 +33,16 @@ pub(crate) async fn read_startup(
     config: &StartupConfig,
 ) -> Outcome<StartupRequest> {
     let mut is_encrypted = false;
+    if let Some(tls) = &config.tls
+        && client.starts_with_tls().await?
+    {
+        // As in PostgreSQL, which thus keeps another protocol's client from being redirected here.
+        if !client.start_tls(tls).await? {
+            let message = "a direct TLS connection needs the ALPN protocol \"postgresql\"";
+            return Err(Interrupt::create_violation(message));
+        }
+        is_encrypted = true;
+    }
     loop {
         let (code, packet) = read_packet(client).await?;
         match (code, &config.tls) {

@@ -15,10 +15,10 @@ use bytes::{Buf, Bytes, BytesMut};
 use tenure_protocol::{SqlError, SqlState};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::frontend::Message;
-use super::socket::{CLOSE_TIMEOUT, Socket, relay_stream};
+use super::socket::{CLOSE_TIMEOUT, DELIVERY_TIMEOUT, Socket, relay_stream, set_delivery_timeout};
 use super::{Interrupt, Outcome, backend};
 use crate::limits::{ALLOWANCE_SIZE, ConnectionSlot, MemoryCharge};
 use crate::tls::Tls;
@@ -38,6 +38,12 @@ const PROBE: &[u8] = b"S\0\0\0\x19integer_datetimes\0on\0";
 const COPY_PROBE: &[u8] = b"N\0\0\0\x2bSDEBUG\0VDEBUG\0C00000\0MCOPY is waiting\0\0";
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(5);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
+/// How long a client may pause inside a message that has been refused.
+const REFUSED_MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A pause of this length between two messages ends the pipeline that follows a refused one.
+const PIPELINE_END_DELAY: Duration = Duration::from_millis(200);
+/// The first byte of a TLS handshake record. A startup packet that begins with it would be too long.
+const TLS_HANDSHAKE_TYPE: u8 = 0x16;
 
 /// Expires at the next probe, and has the delay since the previous one.
 type ProbeTimer = (Pin<Box<Sleep>>, Duration);
@@ -54,6 +60,10 @@ pub(crate) struct Client {
     input_charge: Option<MemoryCharge>,
     has_input_grown: bool,
     has_input_ended: bool,
+    /// Whether `input` starts with a message of an authenticated client that was refused for its size.
+    is_message_refused: bool,
+    /// Set from a read until a write blocks. See [`set_delivery_timeout`].
+    has_delivery_timeout: bool,
     /// From a `CopyInResponse` to the next `ReadyForQuery`.
     pub is_copying_in: bool,
     /// Goes before `output`, none of which has been written while this is not empty.
@@ -74,6 +84,8 @@ impl Client {
             input_charge: None,
             has_input_grown: false,
             has_input_ended: false,
+            is_message_refused: false,
+            has_delivery_timeout: false,
             is_copying_in: false,
             unwritten_probe: &[],
             output: Vec::new(),
@@ -82,12 +94,24 @@ impl Client {
         }
     }
 
-    /// Runs a TLS handshake. Buffered input is discarded, because it was not encrypted.
-    pub async fn start_tls(&mut self, tls: &Tls) -> io::Result<()> {
+    /// Waits for the client's first byte, and leaves it unread.
+    pub async fn starts_with_tls(&mut self) -> io::Result<bool> {
+        let mut first_byte = [0];
+        if let Some(stream) = self.socket.get_tcp_stream() {
+            stream.peek(&mut first_byte).await?;
+        }
+        Ok(first_byte == [TLS_HANDSHAKE_TYPE])
+    }
+
+    /// Runs a TLS handshake, and returns whether the client has named the protocol with ALPN.
+    /// Buffered input is discarded, because it was not encrypted.
+    pub async fn start_tls(&mut self, tls: &Tls) -> io::Result<bool> {
         let plaintext = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
         self.input.clear();
-        self.socket = Box::new(tls.run_handshake(&tls.wire_acceptor, plaintext).await?);
-        Ok(())
+        let stream = tls.run_handshake(&tls.wire_acceptor, plaintext).await?;
+        let has_protocol = stream.get_ref().1.alpn_protocol().is_some();
+        self.socket = Box::new(stream);
+        Ok(has_protocol)
     }
 
     /// Returns the descriptor through which another process reaches the client. For a TLS connection
@@ -137,8 +161,15 @@ impl Client {
             }
             self.input.extend_from_slice(buffer.filled());
             self.has_input_grown |= self.input.capacity() > MAX_RETAINED_CAPACITY;
-            Poll::Ready(Ok(()))
+            Poll::Ready(self.enable_delivery_timeout(true))
         })
+    }
+
+    fn enable_delivery_timeout(&mut self, is_enabled: bool) -> Outcome {
+        if std::mem::replace(&mut self.has_delivery_timeout, is_enabled) != is_enabled {
+            set_delivery_timeout(&*self.socket, is_enabled.then_some(DELIVERY_TIMEOUT))?;
+        }
+        Ok(())
     }
 
     /// Notices a client that disconnects while its request runs. `probe_timer` is `None` at the start of a wait.
@@ -206,6 +237,7 @@ impl Client {
                     return Poll::Ready(Err(Interrupt::create_violation(message)));
                 };
                 if body_size > max_size {
+                    self.is_message_refused = max_size == MAX_MESSAGE_SIZE;
                     let message =
                         format!("a message of {body_size} bytes exceeds the limit of {max_size}");
                     let error = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
@@ -213,6 +245,7 @@ impl Client {
                 }
                 if body_size > ALLOWANCE_SIZE && self.input_charge.is_none() {
                     let charge = self.slot.limits.charge_transfer(body_size);
+                    self.is_message_refused = charge.is_err();
                     self.input_charge = Some(charge.map_err(Interrupt::Fatal)?);
                     // Growing by doubling would take up to twice the charge.
                     let missing_size = (HEADER_SIZE + body_size).saturating_sub(self.input.len());
@@ -282,6 +315,14 @@ impl Client {
     }
 
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Outcome> {
+        let result = self.poll_write_output(context);
+        if result.is_pending() {
+            self.enable_delivery_timeout(false)?;
+        }
+        result
+    }
+
+    fn poll_write_output(&mut self, context: &mut Context<'_>) -> Poll<Outcome> {
         ready!(self.poll_write_probe(context))?;
         while self.written_size < self.output.len() {
             let unwritten = &self.output[self.written_size..];
@@ -307,14 +348,43 @@ impl Client {
         if let Interrupt::Error(error) | Interrupt::Fatal(error) = &reason {
             tracing::debug!(%error, "closing a connection");
             backend::write_error(&mut self.output, backend::Severity::Fatal, error);
-            let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.shut_down()).await;
+            if self.is_message_refused && self.charge_output().is_ok() {
+                let _ = timeout(CLOSE_TIMEOUT, self.flush()).await;
+                self.discard_pipeline().await;
+            }
+            let _ = timeout(CLOSE_TIMEOUT, self.shut_down()).await;
+        }
+    }
+
+    /// Reads until the client has stopped sending. If libpq finds the end of the output while it sends,
+    /// it reports a lost connection instead of the error that precedes the end.
+    async fn discard_pipeline(&mut self) {
+        // The bytes that are missing from the current message.
+        let mut remaining_size = 0;
+        loop {
+            let discarded_size = self.input.len().min(remaining_size);
+            self.input.advance(discarded_size);
+            remaining_size -= discarded_size;
+            if let Some((_, length)) = parse_header(&self.input) {
+                remaining_size = length.saturating_add(1);
+                continue;
+            }
+            let max_pause = if remaining_size == 0 && self.input.is_empty() {
+                PIPELINE_END_DELAY
+            } else {
+                REFUSED_MESSAGE_TIMEOUT
+            };
+            let read = timeout(max_pause, poll_fn(|context| self.poll_read(context)));
+            if !matches!(read.await, Ok(Ok(()))) {
+                return;
+            }
         }
     }
 
     /// Ends the output in order. libpq reports the end of a TLS connection without `close_notify` as an error.
     pub async fn close_output(&mut self) {
         let shutdown = poll_fn(|context| Pin::new(&mut self.socket).poll_shutdown(context));
-        let _ = tokio::time::timeout(CLOSE_TIMEOUT, shutdown).await;
+        let _ = timeout(CLOSE_TIMEOUT, shutdown).await;
     }
 
     /// Closing a socket with unread input resets it, which could discard the error on its way.
@@ -346,5 +416,30 @@ mod tests {
         let mut client = Client::new(tokio::io::join(input, tokio::io::sink()), slot);
         let message = std::future::poll_fn(|context| client.poll_message(context)).await;
         assert!(matches!(message, Ok(Message::Query(sql)) if sql.is_unique()));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn delivery_timeout_applies_unless_a_write_has_blocked() {
+        use tokio::io::AsyncWriteExt;
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut peer = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let slot = Limits::new(1, 1 << 20).adopt_connection();
+        let mut client = Client::new(listener.accept().await.unwrap().0, slot);
+        let get_timeout = |client: &Client| {
+            let stream = client.socket.get_tcp_stream().unwrap();
+            socket2::SockRef::from(stream).tcp_user_timeout().unwrap()
+        };
+        for _ in 0..2 {
+            peer.write_all(b"S").await.unwrap();
+            poll_fn(|context| client.poll_read(context)).await.unwrap();
+            assert_eq!(get_timeout(&client), Some(DELIVERY_TIMEOUT));
+            client.output.resize(64 << 20, 0);
+            assert!(futures::poll!(std::pin::pin!(client.flush())).is_pending());
+            assert_eq!(get_timeout(&client), None);
+        }
     }
 }

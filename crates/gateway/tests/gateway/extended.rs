@@ -419,3 +419,35 @@ async fn refused_parse_drops_the_previous_unnamed_statement() {
     client.push_bind("", "", &[]).push_execute("", 0);
     assert_eq!(client.run_sync().await, "E(26000) Z(I)");
 }
+
+/// libpq reads while it sends, and ignores an error that the end of the connection follows.
+#[tokio::test]
+async fn output_ends_only_after_a_slow_client_has_sent_its_oversized_messages() {
+    use tokio::io::AsyncReadExt;
+
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    let body = vec![b' '; 33 << 20];
+    let pipeline = client
+        .push_message(b'Q', &[&body])
+        .push_message(b'Q', &[&body])
+        .output
+        .split();
+    for (index, part) in pipeline.chunks(pipeline.len() / 3 + 1).enumerate() {
+        if index > 0 {
+            // The pause exceeds the time for which any other closing connection is read.
+            let read =
+                tokio::time::timeout(std::time::Duration::from_secs(3), client.socket.read_u8());
+            assert!(
+                read.await.is_err(),
+                "the output has ended before part {index}"
+            );
+        }
+        client.output.extend_from_slice(part);
+        client.send_messages().await;
+        if index == 0 {
+            assert_eq!(client.read_until('E').await, "E(FATAL 54000)");
+        }
+    }
+    assert_eq!(client.read_until('Z').await, "EOF");
+}

@@ -132,3 +132,28 @@ async fn default_read_only_mode_changes_with_the_next_transaction() {
     client.run_query("UPDATE a").await;
     assert_eq!(cluster.writer.take_steps(), "Execute");
 }
+
+#[tokio::test]
+async fn resumed_portal_ends_with_the_tag_of_its_statement() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    client
+        .run_query("BEGIN; PREPARE numbers AS SELECT 6; DECLARE c CURSOR FOR SELECT 2")
+        .await;
+    for (sql, expected_end) in [
+        ("EXECUTE numbers", "C(SELECT 2) Z(T)"),
+        ("FETCH 1 FROM c", "C(FETCH 0) Z(T)"),
+        ("SHOW TimeZone", "C(SHOW) Z(T)"),
+    ] {
+        client
+            .push_parse("", sql)
+            .push_bind("", "", &[])
+            .push_describe("P");
+        let transcript = client
+            .push_execute("", 4)
+            .push_execute("", 4)
+            .run_sync()
+            .await;
+        assert!(transcript.ends_with(expected_end), "{sql}: {transcript}");
+    }
+}

@@ -94,7 +94,14 @@ async fn unsupported_encryption_and_protocol_versions_are_negotiated() {
     }
 }
 
-async fn connect_over_tls() -> RawClient<TlsStream<TcpStream>> {
+#[derive(Clone, Copy, PartialEq)]
+enum TlsNegotiation {
+    SslRequest,
+    Direct,
+    DirectWithoutAlpn,
+}
+
+async fn connect_over_tls(negotiation: TlsNegotiation) -> RawClient<TlsStream<TcpStream>> {
     let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let write_file = |name: &str, pem: String| {
@@ -106,17 +113,23 @@ async fn connect_over_tls() -> RawClient<TlsStream<TcpStream>> {
         options.tls.tls_key = write_file("key.pem", certified.signing_key.serialize_pem());
     });
     let mut client = RawClient::connect(cluster.await.unwrap().address).await;
-    frontend::ssl_request(&mut client.output);
-    client.send_messages().await;
-    assert_eq!(client.socket.read_u8().await.unwrap(), b'S');
+    if negotiation == TlsNegotiation::SslRequest {
+        frontend::ssl_request(&mut client.output);
+        client.send_messages().await;
+        assert_eq!(client.socket.read_u8().await.unwrap(), b'S');
+    }
 
     let mut roots = RootCertStore::empty();
     roots.add(certified.cert.der().clone()).unwrap();
-    let config = ClientConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_no_client_auth();
+    let mut config =
+        ClientConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+    if negotiation == TlsNegotiation::Direct {
+        config.alpn_protocols = vec![b"postgresql".to_vec()];
+    }
     let connector = TlsConnector::from(Arc::new(config));
     let handshake = connector.connect("localhost".try_into().unwrap(), client.socket.into_inner());
     RawClient::new(handshake.await.unwrap())
@@ -124,7 +137,7 @@ async fn connect_over_tls() -> RawClient<TlsStream<TcpStream>> {
 
 #[tokio::test]
 async fn cancel_connection_over_tls_ends_with_close_notify() {
-    let mut client = connect_over_tls().await;
+    let mut client = connect_over_tls(TlsNegotiation::SslRequest).await;
     frontend::cancel_request(1, 2, &mut client.output);
     client.send_messages().await;
     assert_eq!(client.socket.read(&mut [0]).await.unwrap(), 0);
@@ -132,7 +145,7 @@ async fn cancel_connection_over_tls_ends_with_close_notify() {
 
 #[tokio::test]
 async fn session_runs_over_tls() {
-    let mut client = connect_over_tls().await;
+    let mut client = connect_over_tls(TlsNegotiation::SslRequest).await;
     assert!(
         client
             .log_in(&[("user", "shop")], PASSWORD)
@@ -145,6 +158,18 @@ async fn session_runs_over_tls() {
             .await
             .ends_with("C(SELECT 20000) Z(I)")
     );
+}
+
+#[tokio::test]
+async fn direct_tls_connection_needs_alpn() {
+    for (negotiation, expected_end) in [
+        (TlsNegotiation::Direct, "Z(I)"),
+        (TlsNegotiation::DirectWithoutAlpn, "E(FATAL 08P01)"),
+    ] {
+        let mut client = connect_over_tls(negotiation).await;
+        let transcript = client.log_in(&[("user", "shop")], PASSWORD).await;
+        assert!(transcript.ends_with(expected_end), "{transcript}");
+    }
 }
 
 #[tokio::test]
