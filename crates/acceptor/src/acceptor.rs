@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustc_hash::FxHashMap;
 use tenure_consensus::log::{AcceptorLog, JournalEntry, LogMetadata};
 use tenure_node::SyncTimer;
-use tenure_protocol::messages::append::{AcceptorMessage, CONFIRMATION_VERSION, Round};
+use tenure_protocol::messages::append::{AcceptorMessage, Round};
 use tenure_protocol::{DatabaseId, Epoch, NodeId, Revision};
 use tokio::sync::{Notify, watch};
 
@@ -199,9 +199,7 @@ impl Acceptor {
             && std::mem::replace(&mut log.last_round, reply.round) != reply.round
         {
             self.has_new_round.set(true);
-            if sender.get_cluster_version() >= CONFIRMATION_VERSION {
-                confirmation = reply.to_confirmation().map(AcceptorMessage::Confirm);
-            }
+            confirmation = reply.to_confirmation().map(AcceptorMessage::Confirm);
         }
         let reply = Reply {
             entry,

@@ -95,14 +95,9 @@ pub fn start_executions(
     credits: &Rc<Credits>,
     load_meter: &LoadMeter,
     engine: &Database,
-    (session, mut request): (SessionId, Request),
-    next_requests: impl Iterator<Item = (SessionId, Request)>,
+    (session, request): (SessionId, Request),
+    mut next_requests: impl Iterator<Item = (SessionId, Request)>,
 ) {
-    tenure_engine::extract_settings(&mut request);
-    let mut next_requests = next_requests.map(|(session, mut request)| {
-        tenure_engine::extract_settings(&mut request);
-        (session, request)
-    });
     engine.set_max_size_bytes(writer.get_limits().max_size_bytes.map(u64::from));
     let Some(next_request) = next_requests.next() else {
         load_meter.record_requests([session]);

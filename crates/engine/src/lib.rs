@@ -68,6 +68,5 @@ pub use tenure_runtime::cpu_share::get_thread_time;
 pub use tenure_runtime::limits::Limits;
 pub use tenure_runtime::memory::NodeMemory;
 pub use tenure_sql::SessionSignal;
-pub use tenure_sql::extract_settings;
 pub use tenure_sql::schema::Migration;
 pub use workers::{ExecutorConfig, Worker, WorkerConfig, WorkerPool};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, StoreEvidence};
 use tenure_protocol::messages::page_server::{StoreStatus, StoreWrite};
-use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, Epoch, Peer, Revision, StoreOwner};
+use tenure_protocol::{CatalogId, DatabaseId, Epoch, Peer, Revision, StoreOwner};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -158,12 +158,10 @@ impl Verifier {
         }
     }
 
-    /// Before cluster version 5, a new leader lacks the last write of this page server's predecessor.
     async fn is_store_monitored(&self, evidence: &StoreEvidence) -> bool {
         let mut peers = evidence.page_servers.clone();
         peers.retain(|peer| evidence.up_page_servers.contains(&peer.id));
-        self.node.get_secret().get_cluster_version() >= ClusterVersion(5)
-            && is_store_accepted_by_peer(&self.node, &self.storage, self.owner, &peers).await
+        is_store_accepted_by_peer(&self.node, &self.storage, self.owner, &peers).await
     }
 
     /// Returns the last write of any page server that the store lacks.

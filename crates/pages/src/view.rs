@@ -422,10 +422,7 @@ impl PageView {
         self.added_page_count
             .update(|count| count + usize::from(is_added));
         let changed_size = (private_count + self.added_page_count.get()) * PAGE_SIZE;
-        if changed_size > MAX_UNSTAGED_SIZE
-            && self.get_cluster_version() < ClusterVersion::FIRST_WITH_STAGED_RECORDS
-            || overlay_count * PAGE_SIZE >= MAX_UNSTAGED_SIZE
-        {
+        if overlay_count * PAGE_SIZE >= MAX_UNSTAGED_SIZE {
             max_transaction_size_bytes = max_transaction_size_bytes.min(MAX_UNSTAGED_SIZE);
         }
         if number > self.version.get().page_count

@@ -23,8 +23,6 @@ pub struct Program {
     pub conflict_policy: ConflictPolicy,
     /// The body may name one of the `TG_` variables.
     pub reads_trigger_details: bool,
-    /// A writer of cluster version 5 cannot parse such a `MOVE`.
-    pub has_counted_move: bool,
 }
 
 #[derive(Default)]

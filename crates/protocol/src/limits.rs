@@ -45,7 +45,7 @@ pub struct IdleLeaseTimeout {
     pub is_explicit: bool,
 }
 
-/// What a gateway needs of a database's settings. Only cluster version 5 has other than the default.
+/// What a gateway needs of a database's settings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewaySettings {
     /// 0 means that idle sessions keep their leases.

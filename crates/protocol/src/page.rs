@@ -4,7 +4,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Lsn;
-use crate::version::FieldSince;
 
 pub const PAGE_SIZE: usize = 4096;
 
@@ -40,6 +39,5 @@ pub struct StartupImage {
     /// What an earlier writer has learned about the workload. Only writers decode it.
     pub writer_hints: Bytes,
     /// Whether the record at `lsn` is staged, as after the loss of a writer in a large commit.
-    #[serde(with = "FieldSince::<6>")]
     pub is_lsn_staged: bool,
 }

@@ -5,8 +5,6 @@ use std::ops::{Deref, DerefMut};
 
 use serde::{Deserialize, Serialize};
 
-use crate::version::FieldSince;
-
 /// A five-character PostgreSQL error code.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SqlState([u8; 5]);
@@ -206,7 +204,7 @@ pub struct ErrorFields {
     pub context: Option<Box<str>>,
     /// PostgreSQL's `R` field. Drivers match on it to recognize a stale prepared statement.
     pub routine: Option<String>,
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     pub diagnostics: Diagnostics,
     /// `None` stands for the default of `state`. Only the node that has created the error knows it.
     #[serde(skip)]
@@ -245,7 +243,7 @@ pub struct Diagnostics {
     pub constraint: Option<String>,
     /// The number of a character in the statement's text, from 1.
     pub position: Option<u32>,
-    #[serde(default, with = "FieldSince::<6>")]
+    #[serde(default)]
     pub data_type: Option<String>,
 }
 

@@ -7,8 +7,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::SqlState;
-use crate::version::FieldSince;
-use crate::version::VariantSince;
 use crate::{SessionIsolation, SqlError, WriterId};
 
 /// A PostgreSQL type OID.
@@ -142,23 +140,22 @@ pub struct SessionState {
     pub last_insert_rowid: i64,
     pub change_count: u64,
     pub total_change_count: u64,
-    /// Every transaction is serializable before cluster version 5.
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     pub isolation: SessionIsolation,
     /// How many statements have changed a `currval`. A writer that has counted another number discards those values.
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     pub sequence_use_count: u32,
     /// The channels that the session listens to.
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     pub listener: Option<StateId>,
     /// The session's login may change nothing. The gateway sets it for each request.
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     pub is_login_read_only: bool,
     /// A failed autocommit statement keeps no write, in spite of `OR FAIL` or `RAISE(FAIL)`.
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     pub is_autocommit_atomic: bool,
     /// [`Settings::compute_checksum`], since a fetch has no settings. The gateway sets it for each request.
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     pub settings_checksum: u32,
 }
 
@@ -194,7 +191,7 @@ pub enum Step {
     Describe {
         sql: Bytes,
         parameter_types: Vec<TypeOid>,
-        #[serde(default, with = "FieldSince::<5>")]
+        #[serde(default)]
         settings: Settings,
     },
     /// Runs a statement. Outside a transaction it commits by itself.
@@ -255,7 +252,7 @@ pub struct Execution {
     /// such as `'today'` had another value then, the step fails likewise.
     pub prepare_time_s: Option<u32>,
     pub row_limit: Option<RowLimit>,
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     pub settings: Settings,
 }
 
@@ -326,7 +323,7 @@ pub struct Column {
     pub type_oid: TypeOid,
     /// PostgreSQL's `atttypmod`, which is -1 for a type without a length or precision.
     pub type_modifier: i32,
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     pub origin: ColumnOrigin,
 }
 
@@ -367,7 +364,6 @@ pub enum Output {
     },
     Suspended,
     /// A `NoticeResponse`, which has the fields of an error.
-    #[serde(with = "VariantSince::<5>")]
     Notice((NoticeLevel, SqlError)),
 }
 

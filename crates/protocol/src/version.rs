@@ -157,7 +157,7 @@ pub fn with_message_version<T>(version: ClusterVersion, codec: impl FnOnce() -> 
     result
 }
 
-/// `#[serde(with = "FieldSince::<5>")]` marks a field that version 5 added. Earlier versions do not
+/// `#[serde(with = "FieldSince::<7>")]` marks a field that version 7 added. Earlier versions do not
 /// encode it, and decode it as its default.
 pub struct FieldSince<const VERSION: u16>;
 
@@ -182,7 +182,7 @@ impl<const VERSION: u16> FieldSince<VERSION> {
     }
 }
 
-/// `#[serde(with = "VariantSince::<5>")]` marks a variant with one field that version 5 added.
+/// `#[serde(with = "VariantSince::<7>")]` marks a variant with one field that version 7 added.
 /// Earlier versions can neither encode nor decode it.
 pub struct VariantSince<const VERSION: u16>;
 

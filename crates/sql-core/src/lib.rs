@@ -57,10 +57,7 @@ pub use copy::{
     CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, CopyRow, build_copy_column_query, pack_row,
 };
 pub use datetime::{has_zone_history, load_time_zone, parse_time_zone};
-pub use directives::{
-    BOUND_NAMES_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, embed_settings, extract_settings,
-    is_grammar_error,
-};
+pub use directives::{BOUND_NAMES_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error};
 pub use domain_checks::check_domain_value;
 pub use environment::{
     Environment, LockObject, LockStatus, NoEnvironment, SessionSignal, SystemCatalog,

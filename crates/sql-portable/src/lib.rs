@@ -7,7 +7,6 @@ mod import;
 mod missing_values;
 mod substitutes;
 mod user_types;
-mod versions;
 
 pub use tenure_sql::schema::{find_content_table, find_module_name};
 
@@ -25,6 +24,3 @@ pub use self::import::{
 };
 pub use self::missing_values::{MissingValueUpdate, plan_missing_value_update};
 pub use self::user_types::FileTypes;
-pub use self::versions::{
-    CATALOG_VERSION_QUERY, TYPE_DEFINITION_QUERY, needs_version_5, needs_version_6,
-};

@@ -30,9 +30,8 @@ mod violations;
 
 pub use catalog::load_catalog;
 pub use ddl::{
-    CATALOG_VERSION, IndexAction, IndexChange, MigrationCursor, MigrationOutcome, assigns_oids,
-    changes_table, find_index_change, find_version_6_feature, has_generated_call,
-    is_catalog_update, is_migration_step, is_schema_edit, is_version_5_name,
+    IndexAction, IndexChange, MigrationCursor, MigrationOutcome, assigns_oids, changes_table,
+    find_index_change, has_generated_call, is_catalog_update, is_migration_step, is_schema_edit,
     render_schema_version_change, run_migration_step,
 };
 pub use insert::{

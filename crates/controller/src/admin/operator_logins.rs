@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde_json::{Value, json};
-use tenure_protocol::{ClusterVersion, Role};
+use tenure_protocol::Role;
 
 use super::ApiResult;
 use crate::driver::Controller;
@@ -14,8 +14,6 @@ use crate::driver::Controller;
 pub(super) async fn create_operator_login(
     State(controller): State<Arc<Controller>>,
 ) -> ApiResult<(StatusCode, Json<Value>)> {
-    // An earlier request for credentials names no user.
-    controller.read_catalog(|catalog| catalog.require_version(ClusterVersion(5)))?;
     let gateways = controller.read_catalog(|catalog| {
         let gateways = catalog
             .get_nodes()

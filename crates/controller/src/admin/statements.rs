@@ -9,7 +9,6 @@ use axum::Json;
 use axum::extract::State;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tenure_protocol::ClusterVersion;
 use tenure_protocol::messages::activity::StatementTotals;
 use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse};
 
@@ -25,7 +24,6 @@ pub(super) async fn list_statements(
     State(controller): State<Arc<Controller>>,
     NamedDatabase(id): NamedDatabase,
 ) -> ApiResult<Json<Value>> {
-    controller.read_catalog(|catalog| catalog.require_version(ClusterVersion(5)))?;
     let (mut sums, mut unreachable_gateways) =
         (BTreeMap::<_, StatementTotals>::new(), BTreeSet::new());
     // The gateways know each restore in place as another database.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tenure_protocol::messages::page_server::{
     AcceptorRecord, PageServerRequest, PageServerResponse,
 };
-use tenure_protocol::{ClusterVersion, Epoch, NodeId, Revision, Role};
+use tenure_protocol::{Epoch, NodeId, Revision, Role};
 
 use super::fencing::iter_peers;
 use super::{Inventory, RestoreError};
@@ -35,9 +35,6 @@ impl Controller {
         backup: &Catalog,
         inventory: &mut Inventory,
     ) -> Result<(), RestoreError> {
-        if self.read_catalog(Catalog::get_version) < ClusterVersion(6) {
-            return Ok(());
-        }
         let extract_ids = |response| match response {
             PageServerResponse::AcceptorIds(ids) => Some(ids),
             _ => None,

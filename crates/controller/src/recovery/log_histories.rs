@@ -10,10 +10,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
 use tenure_protocol::messages::append::LogExtent;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
-use tenure_protocol::{ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Role};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Role};
 
 use super::{Inventory, RestoreError};
-use crate::catalog::{Catalog, RestoredDatabase};
+use crate::catalog::RestoredDatabase;
 use crate::driver::{Controller, MAX_CONCURRENT_CALL_COUNT, StoreEndpoint};
 
 impl Controller {
@@ -61,7 +61,7 @@ impl Controller {
                 logs.extend(holders.iter().map(|(acceptor, _)| (acceptor.clone(), id)));
             }
         }
-        if logs.is_empty() || self.read_catalog(Catalog::get_version) < ClusterVersion(5) {
+        if logs.is_empty() {
             return Ok(());
         }
         let page_servers = self.list_running_page_servers(store).await;

@@ -193,7 +193,7 @@ async fn prepare_restore(
     let restoration = plan_restoration(&backup, &inventory, template);
     let dependent_names = restoration.list_dependent_names();
     let Restoration {
-        mut databases,
+        databases,
         recovered_ids,
         damaged_databases,
         skipped_pins,
@@ -208,10 +208,8 @@ async fn prepare_restore(
         check_majorities(&inventory, &backup, &databases, request.trust_disks)?;
     (controller.fence_object_store(&store, &inventory, &databases)).await?;
     (controller.truncate_logs(epoch, &inventory, &databases)).await?;
-    if controller.read_catalog(Catalog::requires_placements) {
-        let nodes = controller.read_catalog(|catalog| catalog.get_nodes().clone());
-        databases = place_restored_databases(nodes, &fenced_acceptors, databases)?;
-    }
+    let nodes = controller.read_catalog(|catalog| catalog.get_nodes().clone());
+    let databases = place_restored_databases(nodes, &fenced_acceptors, databases)?;
     let steps = databases.split_inclusive(|database| !database.borrowed_objects.is_empty());
     for step in Vec::from_iter(steps.flat_map(|step| step.chunks(DATABASES_PER_STEP))) {
         apply_step(RestoreStep::AddDatabases(step.to_vec())).await?;

@@ -1,10 +1,10 @@
 //! Reads the object store for a restore, and fences it against the uploads of earlier epochs.
 
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
-use tenure_protocol::{ClusterVersion, DatabaseId, Epoch};
+use tenure_protocol::{DatabaseId, Epoch};
 
 use super::{Inventory, RestoreError};
-use crate::catalog::{Catalog, RestoredDatabase, decode_definition};
+use crate::catalog::{RestoredDatabase, decode_definition};
 use crate::driver::{Controller, StoreEndpoint, extract_access_record};
 
 impl Controller {
@@ -62,11 +62,10 @@ impl Controller {
         inventory: &Inventory,
         databases: &[RestoredDatabase],
     ) -> Result<(), RestoreError> {
-        let has_fence_lists = self.has_fence_lists();
         let (indexed_ids, listed_ids): (Vec<_>, Vec<_>) = (databases.iter())
             .filter(|database| !database.log.is_deleted())
             .map(|database| database.id)
-            .partition(|id| !has_fence_lists || inventory.stored_databases.contains_key(id));
+            .partition(|id| inventory.stored_databases.contains_key(id));
         let build_request = |database| PageServerRequest::FenceStoredDatabase {
             database,
             version: inventory.get_index(database).map(|index| index.version),
@@ -80,17 +79,13 @@ impl Controller {
         Ok(self.query_store(store, request, |_| Some(())).await?)
     }
 
-    pub(super) fn has_fence_lists(&self) -> bool {
-        self.read_catalog(Catalog::get_version) >= ClusterVersion(5)
-    }
-
     /// `inventory` must have its logs, indexes and tombstones.
     pub(super) async fn read_restore_records(
         &self,
         store: &StoreEndpoint,
         inventory: &mut Inventory,
     ) -> Result<(), RestoreError> {
-        if let Some(catalog) = store.catalog.filter(|_| self.has_fence_lists()) {
+        if let Some(catalog) = store.catalog {
             for epoch in (1..catalog.epoch.0).map(Epoch) {
                 let ids = self
                     .read_fence_list(store, epoch, inventory)

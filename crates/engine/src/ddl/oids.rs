@@ -3,7 +3,7 @@
 use tenure_pages::Snapshot;
 use tenure_protocol::SqlError;
 use tenure_sql::schema::{Namespace, Schema, SchemaCache};
-use tenure_sql::{CATALOG_VERSION, TempRelation, Translation, assigns_oids};
+use tenure_sql::{TempRelation, Translation, assigns_oids};
 
 use crate::connection::Connection;
 use crate::sqlite::SCHEMA_TREE;
@@ -32,14 +32,8 @@ pub fn skip_unused_oids(
 }
 
 /// Returns whether [`OidAssignment::start`] would call [`skip_unused_oids`].
-pub fn assigns_main_oids(connection: &Connection, translation: &Translation) -> bool {
-    let cache = SchemaCache::default();
-    translation.is_definition
-        && assigns_oids(
-            Schema::new(connection, &cache),
-            translation,
-            Namespace::Main,
-        )
+pub fn assigns_main_oids(translation: &Translation) -> bool {
+    translation.is_definition && assigns_oids(translation, Namespace::Main)
 }
 
 pub fn has_unused_oids(connection: &Connection, context: &TaskContext) -> Result<bool, SqlError> {
@@ -62,10 +56,10 @@ impl OidAssignment {
         }
         let cache = SchemaCache::default();
         let schema = Schema::new(connection, &cache);
-        if assigns_oids(schema, translation, Namespace::Temp) {
+        if assigns_oids(translation, Namespace::Temp) {
             assignment.old_temp_relations = Some(schema.list_temp_relations()?);
         }
-        if assigns_oids(schema, translation, Namespace::Main) {
+        if assigns_oids(translation, Namespace::Main) {
             connection.handle.require_page_writes()?;
             assignment.is_in_main_database = true;
             assignment.has_changed_schema = skip_unused_oids(connection, context)?;
@@ -113,7 +107,6 @@ pub async fn log_oid_floor(scope: &mut TransactionScope<'_>, sql: &[u8]) -> Resu
     if transaction.is_autocommit
         || !(transaction.page_writes.as_ref())
             .is_some_and(|it| it.changes.written_trees.contains(&SCHEMA_TREE))
-        || context.shared.store.storage.get_cluster_version() < CATALOG_VERSION
         || !has_read_catalog && !names_type()
     {
         return Ok(());

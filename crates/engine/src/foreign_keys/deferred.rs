@@ -6,7 +6,6 @@ use std::ops::Range;
 use hashlink::LinkedHashMap;
 use hashlink::linked_hash_map::RawEntryMut;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::version::FieldSince;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::coroutine::record_instructions;
 use tenure_sql::schema::ConstraintMode;
@@ -127,14 +126,14 @@ pub struct DeferredChecks {
     /// `PRAGMA defer_foreign_keys`. As in SQLite, a rollback to a savepoint keeps it.
     defers_all: bool,
     size: usize,
-    #[serde(default, with = "FieldSince::<6>")]
+    #[serde(default)]
     pub updated_children: UpdatedChildren,
     /// The table into which a part of a `COPY` is inserting. A later part can supply a row's missing parent.
     #[serde(skip)]
     pub copy_table: Option<String>,
-    #[serde(default, with = "FieldSince::<6>")]
+    #[serde(default)]
     pub copy_start: Option<CopyStart>,
-    #[serde(default, with = "FieldSince::<6>")]
+    #[serde(default)]
     pub copy_parts: PostponedParts,
     #[serde(skip)]
     charge: MemoryCharge,
@@ -147,7 +146,7 @@ pub struct DeferredChecks {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DeferredPosition {
     pending_ranges: Vec<Range<usize>>,
-    #[serde(default, with = "FieldSince::<6>")]
+    #[serde(default)]
     updated_child_count: usize,
     mode_count: usize,
     /// 0 at a client's savepoint, which is the only position that moves.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
-use tenure_protocol::version::FieldSince;
 use tenure_transaction::{LockTable, ReadLog};
 
 use super::reads::ObservedReads;
@@ -22,9 +21,7 @@ pub struct LocksImage {
     observed_reads: FxHashMap<SessionId, ObservedReads>,
     predictions: Predictions,
     advisory_releases: ReleaseHistory,
-    #[serde(with = "FieldSince::<6>")]
     table_changes: TableChanges,
-    #[serde(with = "FieldSince::<6>")]
     read_log: ReadLog,
 }
 

@@ -54,10 +54,8 @@ fn find_storage() -> Result<Option<Rc<dyn Storage>>, SqlError> {
 
 /// Returns the host that can ask the gateways about sessions.
 fn get_session_source() -> Result<Rc<dyn Storage>, SqlError> {
-    let storage = find_storage()?;
-    let message = "listing or interrupting sessions needs cluster version 5";
-    (storage.filter(|it| it.get_cluster_version() >= ClusterVersion(5)))
-        .ok_or_else(|| SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message))
+    let message = "this connection cannot list or interrupt sessions";
+    find_storage()?.ok_or_else(|| SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message))
 }
 
 /// An error ends the attempt even if the caller ignores it.

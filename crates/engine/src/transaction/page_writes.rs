@@ -8,7 +8,6 @@ use std::rc::Rc;
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::version::FieldSince;
 use tenure_protocol::{Lsn, SqlError};
 use tenure_transaction::TreeId;
 
@@ -40,7 +39,6 @@ pub struct PageChanges {
     initial_objects: Rc<BTreeSet<SchemaObject>>,
     /// The snapshot that a `REPEATABLE READ` transaction has left for the head, until it uses a table that differs there.
     /// No later parent is visible meanwhile.
-    #[serde(with = "FieldSince::<6>")]
     pub original_lsn: Option<Lsn>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_protocol::{ClusterVersion, SqlState};
+use tenure_protocol::SqlState;
 
 use crate::support::*;
 
@@ -15,37 +15,24 @@ async fn create_fixture() -> Fixture {
 /// Runs `sql` on a new writer, and returns that with the number of pages that it has fetched.
 async fn run_on_cold_writer(fixture: &Fixture, sql: &str) -> (Fixture, usize) {
     let writer = fixture.reopen(1000);
-    writer
-        .storage
-        .cluster_version
-        .set(fixture.storage.cluster_version.get());
     Client::new(&writer.database, 0).query(sql).await;
     let page_count = writer.storage.fetches.borrow().iter().map(|it| it.0).sum();
     (writer, page_count)
 }
 
 #[tokio::test]
-async fn only_a_volatile_default_or_an_older_cluster_reads_the_rows() {
+async fn only_a_volatile_default_reads_the_rows() {
     let mut fixture = create_fixture().await;
-    for (sql, version, reads_rows) in [
-        (ADD_TIME, 5, false),
-        (
-            "ALTER TABLE t ALTER added SET DEFAULT '2020-01-01'",
-            5,
-            false,
-        ),
+    for (sql, reads_rows) in [
+        (ADD_TIME, false),
+        ("ALTER TABLE t ALTER added SET DEFAULT '2020-01-01'", false),
         (
             "ALTER TABLE t ADD n int NOT NULL DEFAULT 5;; ALTER TABLE t ALTER n DROP DEFAULT",
-            5,
             false,
         ),
-        ("ALTER TABLE t ADD r float8 DEFAULT random()", 5, true),
-        ("ALTER TABLE t ADD d date DEFAULT current_date", 4, true),
+        ("ALTER TABLE t ADD r float8 DEFAULT random()", true),
+        ("ALTER TABLE t ADD d date DEFAULT current_date", false),
     ] {
-        fixture
-            .storage
-            .cluster_version
-            .set(Some(ClusterVersion(version)));
         let page_count;
         (fixture, page_count) = run_on_cold_writer(&fixture, sql).await;
         assert_eq!(page_count > 50, reads_rows, "{sql}: {page_count}");

@@ -1,6 +1,5 @@
 //! The `attnum` that a `RowDescription` reports. pgJDBC caches a column's name by it, and `updateRow` writes to that name.
 
-use tenure_protocol::ClusterVersion;
 use tenure_protocol::statement::Output;
 
 use crate::legacy_scans::{edit_file, open_file};
@@ -58,18 +57,6 @@ async fn no_column_gets_the_number_of_a_dropped_one() {
             );
         }
     }
-}
-
-#[tokio::test]
-async fn columns_have_the_numbers_of_the_last_release_before_cluster_version_6() {
-    let fixture = Fixture::create("CREATE TABLE t (a int, b int, c int)").await;
-    let [mut client] = fixture.connect();
-    fixture.storage.cluster_version.set(Some(ClusterVersion(5)));
-    client.query("ALTER TABLE t DROP a").await;
-    fixture.storage.cluster_version.set(None);
-    assert_eq!(describe_table(&mut client).await, ["b1", "c2"]);
-    client.query("ALTER TABLE t DROP b").await;
-    assert_eq!(describe_table(&mut client).await, ["c2"]);
 }
 
 #[tokio::test]

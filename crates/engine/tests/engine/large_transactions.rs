@@ -9,7 +9,7 @@ use tenure_engine::{BlockReason, DatabaseConfig, Limits};
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::record::Record;
 use tenure_protocol::staging::RecordKind;
-use tenure_protocol::{ClusterVersion, Lsn, SqlState};
+use tenure_protocol::{Lsn, SqlState};
 
 use crate::support::*;
 
@@ -408,28 +408,6 @@ async fn spilled_transaction_postpones_a_freeze() {
     client.query("ROLLBACK").await;
     assert_sum(&fixture, 0).await;
     fixture.database.try_freeze().unwrap();
-}
-
-#[tokio::test]
-async fn cluster_version_4_gets_one_record() {
-    let fixture = create_fixture().await;
-    fixture.storage.cluster_version.set(Some(ClusterVersion(4)));
-    let ([mut client], lsn) = (fixture.connect(), fixture.storage.get_head_lsn());
-    client
-        .query(&format!("BEGIN;; {SCHEMA_CHANGE};; {UPDATE};; COMMIT"))
-        .await;
-    assert_eq!(
-        (fixture.storage.get_head_lsn(), get_last_kind(&fixture)),
-        (lsn.next(), RecordKind::Complete)
-    );
-    let sql = format!(
-        "INSERT INTO t SELECT -i, 0, zeroblob(1000000) FROM {}",
-        format_series(260)
-    );
-    client
-        .expect_error(&sql, SqlState::PROGRAM_LIMIT_EXCEEDED)
-        .await;
-    assert_sum(&fixture, ROW_COUNT).await;
 }
 
 fn generate_statement(rng: &mut StdRng) -> String {

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use tenure_protocol::{ClusterVersion, IsolationLevel, SqlState};
+use tenure_protocol::{IsolationLevel, SqlState};
 
 use crate::support::*;
 
@@ -282,25 +282,6 @@ async fn loop_locks_no_temp_table() {
     let sql = "CREATE TEMP TABLE job AS TABLE job;; CREATE TEMP TABLE result(id int, state int);; BEGIN READ ONLY";
     client.query(sql).await;
     check_loop(&mut client, &format_loop("", ""), Ok("1 2 3 4")).await;
-}
-
-#[tokio::test]
-async fn routine_with_a_counted_move_needs_version_6() {
-    let fixture = Fixture::create(SCHEMA).await;
-    let [mut client] = fixture.connect();
-    for (version, direction, expected) in [
-        (5, "FORWARD", "ok"),
-        (5, "FORWARD 2", "0A000"),
-        (5, "ALL", "0A000"),
-        (6, "2", "ok"),
-    ] {
-        (fixture.storage.cluster_version).set(Some(ClusterVersion(version)));
-        let sql = format!(
-            "CREATE OR REPLACE PROCEDURE skip_jobs() LANGUAGE plpgsql AS $$
-            DECLARE jobs CURSOR FOR SELECT id FROM job; BEGIN OPEN jobs; MOVE {direction} IN jobs; END $$"
-        );
-        assert_eq!(client.query_outcome(&sql).await, expected, "{direction}");
-    }
 }
 
 #[tokio::test]

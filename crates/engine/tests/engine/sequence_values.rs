@@ -328,17 +328,3 @@ async fn restarted_setval_adds_to_the_last_value_once() {
     )
     .await;
 }
-
-#[tokio::test]
-async fn currval_of_an_earlier_request_is_refused_at_cluster_version_4() {
-    let fixture = Fixture::create("CREATE TABLE event (id serial PRIMARY KEY)").await;
-    (fixture.storage.cluster_version).set(Some(tenure_protocol::ClusterVersion(4)));
-    let [mut client] = fixture.connect();
-    client.query("INSERT INTO event DEFAULT VALUES").await;
-    // The messages of that version omit it.
-    client.state.sequence_use_count = 0;
-    assert_eq!(
-        client.query_outcome("SELECT currval('event_id_seq')").await,
-        "0A000"
-    );
-}

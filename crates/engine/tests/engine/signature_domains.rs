@@ -1,7 +1,6 @@
 //! Domains as the types of a routine's parameters, result and variables.
 
-use tenure_protocol::ClusterVersion;
-
+use crate::legacy_scans::{edit_file, open_file};
 use crate::support::*;
 
 #[tokio::test]
@@ -49,16 +48,23 @@ async fn overload_for_a_domain_keeps_that_of_its_base_type() {
     assert_outcomes(setup, &cases).await;
 }
 
+/// Cluster version 5 stored a domain in a signature as its base type, and without this flag.
+async fn create_routines_of_version_5(setup: &str) -> Fixture {
+    let fixture = Fixture::create(&format!("CREATE DOMAIN amount AS int;; {setup}")).await;
+    let edit = r#"PRAGMA writable_schema = ON; UPDATE sqlite_tenure_catalog SET definition = replace(definition, ',"records_domains":true', '')"#;
+    open_file(&edit_file(&fixture.storage.build_file(), edit))
+}
+
 #[tokio::test]
 async fn routine_of_version_5_gets_its_domain_when_it_is_replaced() {
-    let fixture = Fixture::create("CREATE DOMAIN amount AS int").await;
     let definition =
         "CREATE OR REPLACE FUNCTION copy_amount(amount) RETURNS amount IMMUTABLE RETURN $1";
-    fixture.storage.cluster_version.set(Some(ClusterVersion(5)));
+    let setup = format!(
+        "{};; CREATE TABLE t (n int);; CREATE INDEX ON t (copy_amount(n))",
+        definition.replace("(amount) RETURNS amount", "(int) RETURNS int")
+    );
+    let fixture = create_routines_of_version_5(&setup).await;
     let [mut client] = fixture.connect();
-    client.query(definition).await;
-    (client.query("CREATE TABLE t (n int);; CREATE INDEX ON t (copy_amount(n))")).await;
-    fixture.storage.cluster_version.set(None);
     client
         .query("COMMENT ON FUNCTION copy_amount(amount) IS 'found'")
         .await;
@@ -69,16 +75,13 @@ async fn routine_of_version_5_gets_its_domain_when_it_is_replaced() {
 
 #[tokio::test]
 async fn overload_for_a_domain_keeps_a_routine_of_version_5() {
-    let fixture = Fixture::create("CREATE DOMAIN amount AS int").await;
-    fixture.storage.cluster_version.set(Some(ClusterVersion(5)));
-    let [mut client] = fixture.connect();
     let define = |type_name: &str, result: &str| {
         format!(
             "CREATE OR REPLACE FUNCTION get_name({type_name}) RETURNS text LANGUAGE sql AS $$SELECT '{result}'$$;; SELECT get_name(1)"
         )
     };
-    client.query(&define("int", "old")).await;
-    fixture.storage.cluster_version.set(None);
+    let fixture = create_routines_of_version_5(&define("int", "old")).await;
+    let [mut client] = fixture.connect();
     for (sql, expected) in [
         (define("amount", "new"), "0A000"),
         ("SELECT get_name(1)".to_owned(), "old"),

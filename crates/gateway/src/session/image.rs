@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::notification::NotificationRead;
 use tenure_protocol::statement::{CursorId, Format, IntervalStyle, SessionState, TimeZoneId};
-use tenure_protocol::version::FieldSince;
 use tenure_protocol::{IsolationName, SqlError};
 
 use super::Session;
@@ -35,7 +34,7 @@ pub(super) struct SessionImage {
     handle: HandleImage,
     parameters: ParametersImage,
     state: SessionState,
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     notification_read: Option<NotificationRead>,
     /// `Failed` for a lost block, so that a build that ignores `lost_block` runs none of its statements.
     transaction: Transaction,

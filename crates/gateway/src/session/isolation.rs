@@ -3,7 +3,7 @@
 //! A request has one level, so a transaction whose level differs from its session's shares no request
 //! with another transaction. Only the writer knows the database's level.
 
-use tenure_protocol::{ClusterVersion, IsolationName, SessionIsolation, SqlState};
+use tenure_protocol::{IsolationName, SessionIsolation, SqlState};
 use tenure_sql_core::TransactionOptions;
 
 use super::Session;
@@ -22,9 +22,6 @@ impl Session {
 
     /// Returns the levels in effect. The batch is empty.
     pub(super) async fn fetch_isolation(&mut self) -> Outcome<SessionIsolation> {
-        if !self.has_isolation_levels() {
-            return Ok(SessionIsolation::default());
-        }
         let known = self.get_isolation();
         if known.transaction.and(known.session).is_none()
             && self.state.transaction.is_none()
@@ -52,8 +49,7 @@ impl Session {
         }
         if !has_started {
             self.transaction_isolation = Some(name);
-        } else if self.has_isolation_levels() && self.get_isolation().get_transaction_name() != name
-        {
+        } else if self.get_isolation().get_transaction_name() != name {
             return Err(Interrupt::create_error(
                 SqlState::ACTIVE_SQL_TRANSACTION,
                 "SET TRANSACTION ISOLATION LEVEL must be called before any query",
@@ -67,9 +63,5 @@ impl Session {
         if matches!(self.transaction, Transaction::Declared(_)) {
             self.transaction_isolation = Some(name);
         }
-    }
-
-    fn has_isolation_levels(&self) -> bool {
-        self.handle.get_cluster_version() >= ClusterVersion(5)
     }
 }

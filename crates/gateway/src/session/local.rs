@@ -223,10 +223,7 @@ impl Session {
             _ => {
                 let limits = self.handle.get_limits();
                 self.parameters.set_value(name, value, is_local, limits)?;
-                // After an error, the rollback restores the previous value.
-                return Ok(self
-                    .parameters
-                    .check_search_path(self.handle.get_cluster_version())?);
+                return Ok(());
             }
         }
         self.set_transaction_options(options).await

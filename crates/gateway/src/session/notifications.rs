@@ -1,6 +1,6 @@
 //! Writes a listening session's notifications. As in PostgreSQL, that happens only between transactions.
 
-use tenure_protocol::notification::{NOTIFICATION_VERSION, NotificationRead};
+use tenure_protocol::notification::NotificationRead;
 use tenure_protocol::statement::Step;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::{Statement, classify_statement};
@@ -12,8 +12,8 @@ impl Session {
     /// Returns whether an `UNLISTEN` can have an effect. Pools send one whenever they take a connection back.
     pub(super) fn may_be_listening(&self) -> bool {
         self.state.listener.is_some()
-            || (self.state.transaction.is_some() || !self.batch.steps.is_empty())
-                && self.handle.get_cluster_version() >= NOTIFICATION_VERSION
+            || self.state.transaction.is_some()
+            || !self.batch.steps.is_empty()
     }
 
     /// Writes the batch that has arrived, and reads the next one. No request may be outstanding.

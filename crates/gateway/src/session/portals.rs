@@ -9,7 +9,7 @@ use smol_str::SmolStr;
 use tenure_protocol::statement::{
     CursorId, Execution, Format, IntervalStyle, RowLimit, Settings, Step, TimeZoneId,
 };
-use tenure_protocol::{ClusterVersion, SqlError, SqlState};
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::CommandTag;
 
 use super::Session;
@@ -19,8 +19,6 @@ use super::prepared::{LiteralContext, Prepared};
 use crate::wire::frontend::EXECUTE_TAG;
 use crate::wire::{Interrupt, Outcome};
 
-/// An earlier writer makes the calls of a query when it is declared.
-const FETCHED_CALLS_VERSION: ClusterVersion = ClusterVersion(6);
 const MAX_PORTAL_COUNT: usize = 256;
 /// The limit for the statements and parameter values of all named portals together.
 const MAX_TOTAL_PORTAL_SIZE: usize = 64 << 20;
@@ -218,11 +216,6 @@ impl Session {
     /// are fetched, or locks them.
     pub(super) fn push_declaration(&mut self, portal: &mut Portal) {
         let statement = &portal.statement;
-        if self.handle.get_cluster_version() < FETCHED_CALLS_VERSION
-            && str::from_utf8(&statement.sql).is_ok_and(tenure_sql_core::has_call_with_effect)
-        {
-            return self.push_empty_step();
-        }
         self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
         let cursor = *portal.declared_cursor.insert(CursorId(self.cursor_count));
         let step = Step::Execute(Execution {
@@ -240,9 +233,7 @@ impl Session {
 
     /// Directly precedes a `Fetch` of `statement`, whose calls then get the current settings.
     pub(super) fn push_fetch_settings(&mut self, statement: &Prepared) {
-        if self.handle.get_cluster_version() >= FETCHED_CALLS_VERSION
-            && str::from_utf8(&statement.sql).is_ok_and(tenure_sql_core::has_call_with_effect)
-        {
+        if str::from_utf8(&statement.sql).is_ok_and(tenure_sql_core::has_call_with_effect) {
             self.push_step(
                 Step::describe(Bytes::new(), Vec::new()),
                 StepOutput::Discard,

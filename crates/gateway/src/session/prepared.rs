@@ -9,9 +9,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use tenure_protocol::statement::{
-    Column, Description, Execution, TimeZoneId, TypeOid, checksum_names,
-};
+use tenure_protocol::statement::{Column, Description, Execution, TimeZoneId, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::{EngineStatement, Statement, checksum_modifiers, classify_statement};
 
@@ -27,9 +25,6 @@ const TYPICAL_DESCRIPTION_SIZE: usize = 1024;
 /// prepares the statement.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct LiteralContext {
-    /// Every writer accepts a [`checksum_modifiers`].
-    #[serde(skip)]
-    pub can_check_modifiers: bool,
     pub time_zone: TimeZoneId,
     pub transaction_number: u32,
     /// The start of the transaction, if the writer has reported it.
@@ -133,7 +128,7 @@ impl Prepared {
     pub fn guard_execution(&self, execution: Execution, context: LiteralContext) -> Execution {
         let is_later_transaction = self.context.transaction_number != context.transaction_number;
         Execution {
-            result_name_checksum: self.get_name_checksum(context.can_check_modifiers),
+            result_name_checksum: self.get_name_checksum(),
             has_time_zone_changed: self.context.time_zone != context.time_zone,
             prepare_time_s: is_later_transaction.then_some(self.prepare_time_s),
             ..execution
@@ -213,12 +208,13 @@ impl Prepared {
         Some(columns.iter().map(|column| column.type_oid).collect())
     }
 
-    fn get_name_checksum(&self, has_modifiers: bool) -> Option<u32> {
+    fn get_name_checksum(&self) -> Option<u32> {
         let columns = &self.description.get()?.columns;
-        Some(*self.name_checksum.get_or_init(|| match has_modifiers {
-            true => checksum_modifiers(columns),
-            false => checksum_names(columns),
-        }))
+        Some(
+            *self
+                .name_checksum
+                .get_or_init(|| checksum_modifiers(columns)),
+        )
     }
 
     /// Returns the size of the description, or a typical one if it is not known yet.

@@ -1,8 +1,8 @@
 //! Runs one classified statement, from a `Query` or from a portal.
 
 use bytes::Bytes;
+use tenure_protocol::SqlState;
 use tenure_protocol::statement::{Execution, Format, RowLimit, Step, TypeOid};
-use tenure_protocol::{ClusterVersion, SqlState};
 use tenure_sql_core::{
     CommandTag, EngineStatement, SYNTAX_CHECK_DIRECTIVE, Statement, bind_arguments,
     classify_statement, is_grammar_error, may_call_set_config, split_statements,
@@ -210,16 +210,14 @@ impl Session {
                 return Ok(());
             }
             Statement::Unlisten => CommandTag::UNLISTEN,
-            Statement::Privilege(statement)
-                if self.handle.get_cluster_version() >= ClusterVersion(6) =>
-            {
+            Statement::Privilege(statement) => {
                 self.push_execution(Execution::new(sql.clone()), statement, options);
                 return Ok(());
             }
-            Statement::Privilege(EngineStatement { tag, .. }) | Statement::NoOp(tag) => {
+            Statement::NoOp(tag) => {
                 if tag == CommandTag("REVOKE") {
                     let message = "REVOKE has no effect: only CONNECT and EXECUTE restrict a \
-                        read-only login, and only from cluster version 6 on";
+                        read-only login";
                     self.push_warning(SqlState::PRIVILEGE_NOT_REVOKED, message);
                 }
                 tag

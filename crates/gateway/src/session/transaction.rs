@@ -8,17 +8,15 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, TransactionMode};
-use tenure_protocol::{ClusterVersion, SqlError, SqlState};
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::routines::may_call_stored_routine;
 use tenure_sql_core::settings::TRANSACTION_AGE_ENTRY;
 use tenure_sql_core::{
     BOUND_NAMES_DIRECTIVE, BOUND_PATH_ENTRY, CommandTag, Statement, TransactionOptions,
-    embed_settings,
 };
 
 use super::Session;
 use super::batch::{Response, StepOutput};
-use super::parameters::SETTINGS_VERSION;
 use super::prepared::LiteralContext;
 use crate::wire::backend::TransactionStatus;
 use crate::wire::{Interrupt, Outcome};
@@ -60,7 +58,6 @@ impl Transaction {
 impl Session {
     pub(super) fn get_literal_context(&self) -> LiteralContext {
         LiteralContext {
-            can_check_modifiers: self.handle.get_cluster_version() >= ClusterVersion(6),
             time_zone: self.parameters.get_time_zone(),
             transaction_number: self.transaction_number,
             transaction_time_us: self.state.transaction_time_us,
@@ -77,11 +74,7 @@ impl Session {
                 current if settings.0.is_empty() => current,
                 current => settings.iter().chain(current.iter()).collect(),
             };
-            if self.handle.get_cluster_version() < SETTINGS_VERSION
-                && let Some(text) = embed_settings(sql, settings)
-            {
-                *sql = text.into();
-            } else if has_bound_path {
+            if has_bound_path {
                 *sql = [BOUND_NAMES_DIRECTIVE.as_bytes(), sql].concat().into();
             }
         }
@@ -174,13 +167,6 @@ impl Session {
     }
 
     pub(super) async fn begin_block(&mut self, options: TransactionOptions) -> Outcome {
-        // A handoff from a build that cannot move a transaction waits for a gap, which only the end of a request shows.
-        if self.transaction == Transaction::Idle
-            && self.handle.get_cluster_version() < ClusterVersion::FIRST_WITH_WRITE_BUFFERS
-            && self.state.transaction.is_some()
-        {
-            Box::pin(self.run_batch()).await?;
-        }
         self.handle.set_lease_retained(true);
         if self.transaction == Transaction::Idle && self.handle.is_lease_released() {
             Box::pin(self.reacquire_lease()).await?;
@@ -407,7 +393,6 @@ impl Session {
             if self.has_write
                 && self.first_write_settings.0.as_ptr() != self.parameters.get_settings().0.as_ptr()
                 && !self.is_transaction_read_only
-                && self.handle.get_cluster_version() >= SETTINGS_VERSION
             {
                 let execution = Execution::new("SET CONSTRAINTS ALL IMMEDIATE".into());
                 let output = match output {

@@ -18,9 +18,9 @@ use tenure_protocol::messages::gateway_control::CancelKey;
 use tenure_protocol::messages::session::{LeaseHolder, Pins, RequestId, TransactionVersion};
 use tenure_protocol::notification::{NotificationBatch, NotificationRead};
 use tenure_protocol::statement::{Output, Request, SessionState};
-use tenure_protocol::version::{ClusterVersion, FieldSince};
 use tenure_protocol::{
-    DatabaseId, LoginAccess, LoginGrant, ResourceLimits, Route, SessionId, SqlError, SqlState,
+    ClusterVersion, DatabaseId, LoginAccess, LoginGrant, ResourceLimits, Route, SessionId,
+    SqlError, SqlState,
 };
 
 use super::activity::Activity;
@@ -127,9 +127,9 @@ pub(crate) struct HandleImage {
     client_address: SocketAddr,
     pins: Pins,
     route: Option<Route>,
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     is_lease_released: bool,
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     login: Option<LoginGrant>,
     #[serde(default, with = "FieldSince::<7>")]
     request_id: RequestId,
@@ -347,10 +347,6 @@ impl SessionHandle {
 
     pub fn get_limits(&self) -> &Arc<DatabaseLimits> {
         &self.entry.limits
-    }
-
-    pub fn get_cluster_version(&self) -> ClusterVersion {
-        self.shard.node.get_secret().get_cluster_version()
     }
 
     /// Precedes new messages of the client, which no earlier cancel request may affect.

@@ -117,7 +117,6 @@ impl<'a> LoginAttempt<'a> {
             ));
         }
         let parameters = Parameters::new(&startup.user, &startup.settings, &client.slot.limits)?;
-        parameters.check_search_path(shard.node.get_secret().get_cluster_version())?;
 
         let lease_timeout = deadline.saturating_duration_since(Instant::now());
         let handle = SessionHandle::open(

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
-use tenure_protocol::{ClusterVersion, SqlError, SqlState};
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::routines::{
     Datum, Language, MemoryMeter, RoutineDefinition, RoutineResult, RowSet, StoredRoutine,
     measure_retained_size,
@@ -97,11 +97,6 @@ pub fn check_routine<H: Host>(host: &mut H, definition: RoutineDefinition) -> Re
         |_| Ok(StoredRoutine { oid: 0, definition }.into()),
         true,
     )?;
-    if compiled.program.has_counted_move {
-        host.read_schema(|schema| {
-            schema.require_version(ClusterVersion(6), "a routine with a count in MOVE")
-        })?;
-    }
     let mut frame = Frame::new(host, &compiled);
     if frame.definition.language == Language::Plpgsql {
         return frame

@@ -153,7 +153,6 @@ impl Parser<'_> {
             let message = "FETCH statement cannot return multiple rows";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
-        self.program.has_counted_move |= matches!(position, FetchPosition::Rows { .. });
         let _ = self.accept("FROM") || self.accept("IN");
         let (slot, mut targets) = (self.take_cursor()?, Vec::new());
         if has_targets {

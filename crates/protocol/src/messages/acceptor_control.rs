@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use super::append::{LogExtent, LogPosition};
 use crate::service::define_service;
-use crate::version::FieldSince;
 use crate::{DatabaseId, Lsn, NodeId, Revision, Seal, Term};
 
 define_service! {
@@ -56,7 +55,6 @@ pub struct DiskStatus {
     /// Whether it started empty, and has not caught up since.
     pub is_new: bool,
     /// Whether a start found its journal missing, corrupt or torn, and it has not caught up since.
-    #[serde(with = "FieldSince::<6>")]
     pub is_damaged: bool,
 }
 

@@ -17,16 +17,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::service::define_service;
-use crate::version::VariantSince;
-use crate::{ClusterVersion, ConsumedSeal, DatabaseId, Lsn, Revision, Seal, Term};
+use crate::{ConsumedSeal, DatabaseId, Lsn, Revision, Seal, Term};
 
 define_service! {
     /// A stream from a compute shard to an acceptor.
     AppendService: Append, (DatabaseId, ProposerMessage) => (DatabaseId, AcceptorMessage)
 }
-
-/// The first cluster version with [`AcceptorMessage::Confirm`].
-pub const CONFIRMATION_VERSION: ClusterVersion = ClusterVersion(5);
 
 /// Numbers one writer's term confirmations, across all of its terms.
 #[derive(
@@ -139,7 +135,6 @@ pub enum AcceptorMessage {
     OutOfSequence {
         term: Term,
     },
-    #[serde(with = "VariantSince::<5>")]
     Confirm(Confirmation),
 }
 

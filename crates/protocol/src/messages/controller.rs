@@ -11,7 +11,6 @@ use super::acceptor_control::{CatalogLog, DiskStatus};
 use super::handoff::PhaseDurations;
 use super::page_server::{Pins, StoreStatus, StoreWrite};
 use crate::service::define_service;
-use crate::version::FieldSince;
 use crate::{
     Build, CatalogId, DatabaseId, Epoch, LoginGrant, Lsn, NodeId, Peer, Revision, Role, Route,
     SessionId, Size, Term, TermGrant, WriterId,
@@ -98,7 +97,6 @@ pub enum ControllerRequest {
         /// The incarnation that would hold the session, which may not know yet that it is revoked.
         gateway: Option<Revision>,
         /// The response is for the database's own login, unless another one has this name.
-        #[serde(with = "FieldSince::<5>")]
         user: String,
     },
     /// Returns the database's route, waking it if it is stopped and waiting a bounded time for its
@@ -222,7 +220,6 @@ pub struct Credentials {
     /// The gateway tells this only to a client that has authenticated.
     pub is_suspended: bool,
     /// `None` for the database's own login.
-    #[serde(with = "FieldSince::<5>")]
     pub login: Option<LoginGrant>,
 }
 

@@ -79,7 +79,7 @@ impl LinkPlan {
     }
 }
 
-/// The peer of a page server's link to the object store, from cluster version 4 on.
+/// The peer of a page server's link to the object store.
 pub const OBJECT_STORE_PEER: &str = "the object store";
 
 /// What is abnormal about a link. The default describes a healthy one.

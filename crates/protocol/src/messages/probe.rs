@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use super::links::{LinkPlan, LinkStatus, PeerDirectory};
 use crate::service::define_service;
-use crate::version::FieldSince;
 use crate::{Build, NodeId, Revision};
 
 define_service! {
@@ -52,7 +51,6 @@ pub struct Probe {
     /// `None` from a leader that may have been replaced.
     pub link_plan: Option<LinkPlan>,
     /// `None` if the recipient has the current one.
-    #[serde(with = "FieldSince::<5>")]
     pub directory: Option<PeerDirectory>,
 }
 
@@ -85,6 +83,5 @@ pub struct ProbeResponse {
     pub build: Build,
     pub is_disk_full: bool,
     /// The revision for which the node has both the directory and the live gateways.
-    #[serde(with = "FieldSince::<5>")]
     pub directory_revision: Revision,
 }

@@ -56,9 +56,6 @@ const fn define_aggregate(
     }
 }
 
-/// The releases of cluster version 4 lack the later [`AGGREGATES`].
-pub(super) const VERSION_4_AGGREGATE_COUNT: usize = 10;
-
 #[rustfmt::skip]
 pub static AGGREGATES: &[Aggregate] = &[
     define_aggregate("pg_sum_numeric", 1, || Box::new(NumericSum::default())),

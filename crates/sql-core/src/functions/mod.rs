@@ -175,7 +175,6 @@ pub static FUNCTIONS: LazyLock<Vec<&Function>> = LazyLock::new(|| {
     LEGACY_FUNCTIONS
         .iter()
         .chain(TYPED_FUNCTIONS)
-        .chain(VERSION_5_FUNCTIONS)
         .chain(row_address::ADDRESS_FUNCTIONS)
         .chain(crate::routines::calls::ROUTINE_FUNCTIONS)
         .collect()
@@ -315,11 +314,6 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("tenure_describe_constraints", 1, system::refuse_outdated_catalog),
     define_deterministic("tenure_describe_indexes", 2, system::refuse_outdated_catalog),
     define_deterministic("tenure_fold_name", 1, system::refuse_outdated_catalog),
-];
-
-/// A writer of cluster version 4 lacks these, so no definition may call them until the cluster has version 5.
-#[rustfmt::skip]
-static VERSION_5_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_array_bound", 3, strict!(array_shapes::get_bound)),
     define_deterministic("pg_array_subscript", -1, strict!(array_shapes::get_element)),
     define_deterministic("pg_array_slice", -1, strict!(array_shapes::take_slice)),
@@ -394,13 +388,6 @@ static VERSION_5_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_justify", 2, strict!(calendar::justify_interval)),
     define_deterministic("pg_age", 2, strict!(calendar::compute_age)),
 ];
-
-pub fn is_version_5_function(name: &str) -> bool {
-    VERSION_5_FUNCTIONS.iter().any(|it| it.name == name)
-        || AGGREGATES[aggregates::VERSION_4_AGGREGATE_COUNT..]
-            .iter()
-            .any(|it| it.name == name)
-}
 
 /// Decodes an argument that [`Type::get_code`] produced.
 #[inline(always)]

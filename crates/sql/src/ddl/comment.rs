@@ -86,7 +86,6 @@ pub(super) fn set_comment(
             }
         },
     };
-    script.require_stored_catalog("COMMENT")?;
     if key.kind == EntryKind::Builtin {
         key.render_creation("")
             .into_iter()

@@ -40,9 +40,6 @@ impl Script<'_> {
         namespace: Namespace,
         origin: i64,
     ) -> Result<Counter, SqlError> {
-        self.require_stored_catalog(
-            "a sequence with options, or one that does not generate a primary key,",
-        )?;
         let objects = self.schema.list_objects_in(
             namespace,
             "instr(sql, ?1)",

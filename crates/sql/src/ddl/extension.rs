@@ -49,7 +49,6 @@ pub(super) fn create_extension(
             .then_some(())
             .ok_or(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
     }
-    script.require_stored_catalog("CREATE EXTENSION")?;
     key.render_creation(version)
         .into_iter()
         .for_each(|edit| script.edit_catalog(Namespace::Main, edit));

@@ -130,7 +130,6 @@ pub(super) fn create_trigger(
         condition,
         function,
     } = parse_trigger(parser)?;
-    script.require_stored_catalog("a trigger that executes a function")?;
     let table = get_relation(script.schema, &table_name)?;
     let translate_condition = |source: &String| {
         compile_trigger_condition(

@@ -49,8 +49,7 @@ pub(crate) use self::outline::Outline;
 use self::script::Script;
 pub(crate) use self::script::render_catalog_update;
 pub use self::script::{
-    CATALOG_VERSION, assigns_oids, changes_table, find_version_6_feature, is_catalog_update,
-    is_schema_edit, is_version_5_name, render_schema_version_change,
+    assigns_oids, changes_table, is_catalog_update, is_schema_edit, render_schema_version_change,
 };
 pub(crate) use self::trigger::check_temp_triggers;
 pub(crate) use self::types::{create_value_relation, translate_domain_default};

@@ -52,7 +52,6 @@ fn change_connect(
     );
     names.retain(|name| rows != [[Value::from(&*name.text)]]);
     if names.len() < name_count && script.schema.is_connect_revoked()? != is_revoked {
-        script.require_stored_catalog("REVOKE")?;
         let edits = match is_revoked {
             true => create_connect_key().render_creation("").to_vec(),
             false => vec![create_connect_key().render_deletion()],

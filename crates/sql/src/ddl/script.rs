@@ -6,14 +6,12 @@
 use std::collections::{BTreeMap, HashSet};
 
 use tenure_protocol::statement::TypeOid;
-use tenure_protocol::{ClusterVersion, SqlError, SqlState};
-use tenure_sql_core::errors::{create_unsupported_error, render_error};
-use tenure_sql_core::functions::{ASCII_PATTERN_PREFIX, COLLATIONS, is_version_5_function};
+use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::errors::render_error;
 use tenure_sql_core::lexer::{Lexer, Token};
 use tenure_sql_core::quoting::{quote_string, unquote_text};
 use tenure_sql_core::routines::calls::iter_routine_ids;
 use tenure_sql_core::sequence_calls::render_uncalled_count;
-use tenure_sql_core::types::VERSION_5_COLLATION_PREFIX;
 use tenure_sql_core::value::Value;
 
 use super::names::qualify_name;
@@ -21,7 +19,6 @@ use super::pending_schema::PendingSchema;
 use super::trigger::refresh_inserting_triggers;
 use super::verification::EditedTable;
 use crate::bound_names::{BOUND_NAME_PREFIX, iter_bound_names};
-use crate::row_source::ROW_SOURCE_TABLE;
 use crate::schema::definition::{
     Constraint, ConstraintKind, Expression, Marker, Placeholder, TableDefinition,
 };
@@ -34,23 +31,6 @@ pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ ";
 /// version and parse the schema again, with the handling of a rollback that any `ALTER TABLE` gets.
 pub(super) const RELOAD_CONSTRAINT_NAME: &str = "tenure_reload";
 const CATALOG_UPDATE: &str = "CALL update_stored_catalog()";
-/// Adds the stored catalog, and the functions that [`is_version_5_name`] lists.
-pub const CATALOG_VERSION: ClusterVersion = ClusterVersion(5);
-/// The generated text that only writers of cluster version 6 understand, and what it stands for.
-const VERSION_6_FORMS: [(&str, &str); 3] = [
-    (
-        crate::schema::PARENT_FORM_PREFIX,
-        "a write to a child of a legacy key",
-    ),
-    (
-        ASCII_PATTERN_PREFIX,
-        "initcap or a pattern's classes under COLLATE \"C\"",
-    ),
-    (
-        ", +X'')",
-        "an explicit id for a table with a BEFORE INSERT function",
-    ),
-];
 const RELOAD_TABLE_NAME: &str = "tenure reload";
 /// Each action of an `ALTER TABLE` can repeat the table's whole definition.
 const MAX_SCRIPT_SIZE: usize = 64 << 20;
@@ -102,14 +82,13 @@ pub fn render_schema_version_change() -> [String; 2] {
 }
 
 /// Returns whether `translation` can give a type or a relation in `namespace` an OID from a counter.
-pub fn assigns_oids(schema: Schema<'_>, translation: &Translation, namespace: Namespace) -> bool {
+pub fn assigns_oids(translation: &Translation, namespace: Namespace) -> bool {
     let prefixes = ["TABLE", "VIEW", "VIRTUAL TABLE"]
         .map(|kind| format!("CREATE {kind} {}.", namespace.get_sqlite_name()));
-    schema.get_source().get_cluster_version() >= CATALOG_VERSION
-        && translation.statements.iter().any(|sql| {
-            prefixes.iter().any(|prefix| sql.starts_with(prefix))
-                || namespace == Namespace::Main && is_catalog_update(sql)
-        })
+    translation.statements.iter().any(|sql| {
+        prefixes.iter().any(|prefix| sql.starts_with(prefix))
+            || namespace == Namespace::Main && is_catalog_update(sql)
+    })
 }
 
 pub(crate) struct Script<'a> {
@@ -194,11 +173,7 @@ impl<'a> Script<'a> {
         if !self.dropped_counters.is_empty() {
             self.verify_sequence_uses()?;
         }
-        match self.has_stored_catalog() {
-            true => self.add_catalog_updates()?,
-            false => self.check_older_writers()?,
-        }
-        self.check_version_6_forms()?;
+        self.add_catalog_updates()?;
         self.verify_bound_names()?;
         self.statements.append(&mut self.final_statements);
         // The engine would send the client the columns of a validation that is the only statement.
@@ -250,56 +225,6 @@ impl<'a> Script<'a> {
             self.statements.push(render_catalog_update());
         }
         Ok(())
-    }
-
-    /// Fails if the script stores a definition that a writer of cluster version 4 could not use.
-    fn check_older_writers(&self) -> Result<(), SqlError> {
-        let definitions = self
-            .statements
-            .iter()
-            .filter(|sql| sql.starts_with("CREATE") || sql.starts_with("ALTER"));
-        let edits = self
-            .statements
-            .iter()
-            .filter(|sql| is_schema_edit(sql))
-            .flat_map(|sql| Lexer::for_stored(sql));
-        let edited_texts = edits
-            .filter(|token| token.is_string())
-            .map(|token| unquote_text(token.text).into_owned());
-        let mut texts = definitions
-            .cloned()
-            .chain(edited_texts.filter(|sql| sql.starts_with("CREATE")));
-        match texts.any(|sql| Lexer::for_stored(&sql).any(|token| is_version_5_name(token.text))) {
-            true => self.require_stored_catalog("a function or operator in this definition"),
-            false => Ok(()),
-        }
-    }
-
-    /// Fails if the script stores a definition that a writer of cluster version 5 would reject or misread.
-    fn check_version_6_forms(&self) -> Result<(), SqlError> {
-        if self.schema.get_source().get_cluster_version() >= ClusterVersion(6) {
-            return Ok(());
-        }
-        let stores_text = |sql: &&String| {
-            sql.starts_with("CREATE") || sql.starts_with("ALTER") || is_schema_edit(sql)
-        };
-        for sql in self.statements.iter().filter(stores_text) {
-            if let Some(feature) = find_version_6_feature(sql) {
-                return Err(create_unsupported_error(
-                    &format!("a definition with {feature} before cluster version 6"),
-                    "Finish the cluster's upgrade.",
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    pub fn has_stored_catalog(&self) -> bool {
-        self.schema.get_source().get_cluster_version() >= CATALOG_VERSION
-    }
-
-    pub fn require_stored_catalog(&self, feature: &str) -> Result<(), SqlError> {
-        self.schema.require_version_5(feature)
     }
 
     /// Makes every connection discard what it has cached.
@@ -537,19 +462,6 @@ impl<'a> Script<'a> {
         let rows = (self.schema).query_rows(&format!("SELECT * FROM pragma_{name}()"), &[])?;
         Ok(rows != [[Value::Integer(0)]])
     }
-}
-
-/// Describes a part of the stored text in `sql` that needs cluster version 6. `sql` may have that text in a string literal.
-pub fn find_version_6_feature(sql: &str) -> Option<&'static str> {
-    let has_form = |form: &str| sql.contains(form) || sql.contains(&form.replace('\'', "''"));
-    (VERSION_6_FORMS.into_iter()).find_map(|(form, feature)| has_form(form).then_some(feature))
-}
-
-pub fn is_version_5_name(name: &str) -> bool {
-    name == ROW_SOURCE_TABLE
-        || name.starts_with(VERSION_5_COLLATION_PREFIX)
-            && COLLATIONS.iter().any(|it| it.name == name)
-        || is_version_5_function(name)
 }
 
 fn format_table_key(namespace: Namespace, name: &str) -> String {

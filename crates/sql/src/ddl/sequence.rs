@@ -50,11 +50,9 @@ pub(super) fn create_sequence(
     sequence.name = split_stored_name(&new_name.name).1.to_owned();
     sequence.data_type.get_or_insert(Type::Int8);
     sequence.is_unlogged = is_unlogged;
-    if script.has_stored_catalog() || !sequence.is_plain() {
-        let origin = sequence.choose_origin(Type::Int8, sequence.get_start());
-        sequence.counter = Some(script.create_counter(Namespace::Main, origin)?);
-        script.restart_target(&sequence.create_target(Type::Int8), sequence.get_start())?;
-    }
+    let origin = sequence.choose_origin(Type::Int8, sequence.get_start());
+    sequence.counter = Some(script.create_counter(Namespace::Main, origin)?);
+    script.restart_target(&sequence.create_target(Type::Int8), sequence.get_start())?;
     store_sequence(script, &new_name.name, sequence, owner.flatten())
 }
 

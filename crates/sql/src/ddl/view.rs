@@ -3,7 +3,6 @@
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::errors::create_unsupported_error;
 use tenure_sql_core::lexer::Lexer;
-use tenure_sql_core::types::Type;
 
 use super::dependencies::{list_dependents, list_own_triggers};
 use super::drop::drop_object;
@@ -73,15 +72,6 @@ pub(super) fn create_view(
         return Ok(());
     }
     check_row_type_name(schema, namespace, &new_name.name)?;
-    if query.columns.iter().any(|(_, it)| {
-        matches!(it, Type::Array(_)) && it.get_modifier() >= 0
-            || it
-                .get_element_type()
-                .unwrap_or(*it)
-                .is_storable_registered()
-    }) {
-        script.require_stored_catalog("a column of this type")?;
-    }
     let kind = RelationKind::View {
         query_sql: query.sql.clone(),
         source_sql: Some(source.to_owned()),

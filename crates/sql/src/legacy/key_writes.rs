@@ -1,6 +1,6 @@
 //! Writes to unique and foreign keys, which SQLite enforces on the form of a legacy value.
 
-use tenure_protocol::{ClusterVersion, SqlState};
+use tenure_protocol::SqlState;
 use tenure_sql_core::errors::{create_unsupported_error, render_error};
 use tenure_sql_core::functions::Forms;
 use tenure_sql_core::quoting::{quote_name, quote_string};
@@ -162,11 +162,7 @@ impl Generator<'_> {
             .columns
             .get(index)?
             .origin
-            .as_ref()
-            .filter(|_| {
-                self.stored_in.is_none()
-                    || self.schema.get_source().get_cluster_version() >= ClusterVersion(6)
-            })?;
+            .as_ref()?;
         let record_error = |error| self.error.get_or_init(|| error);
         let parent = self
             .schema

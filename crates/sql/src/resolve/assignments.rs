@@ -278,7 +278,7 @@ fn refuse_null_rowid(value: Expression, relation: &Relation, column: &Column) ->
     {
         return value;
     } else if relation.has_before_insert_function {
-        // `471-explicit-null-keys.patch` passes this to the function as NULL. `VERSION_6_FORMS` relies on its spelling.
+        // `471-explicit-null-keys.patch` passes this to the function as NULL.
         return Expression::from_syntax(&["ifnull(", ", +X'')"], [value], column.data_type);
     }
     let message = format!(

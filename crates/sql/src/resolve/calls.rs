@@ -291,16 +291,6 @@ impl Resolver<'_> {
                 let hint = "Call the function in a statement, or nextval in a default.";
                 return refuse(&format!("{name} in a definition"), hint);
             }
-            // A writer of the previous release has only the legacy function.
-            ("current_schema", [])
-                if self.stored_in.is_some() && self.schema.require_version_5(name).is_err() =>
-            {
-                return Ok(Expression::from_syntax(
-                    &["current_schema()"],
-                    [],
-                    Type::Name,
-                ));
-            }
             (ARGUMENT_FUNCTION, [_]) => {
                 return Ok(Expression::new(
                     ExpressionKind::Argument,

@@ -7,13 +7,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
-use tenure_protocol::{ClusterVersion, SqlError, SqlState};
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::environment::Environment;
 use tenure_sql_core::errors::{abbreviate_text, create_relation_error, create_unsupported_error};
 use tenure_sql_core::identifier::Identifier;
 use tenure_sql_core::search_path::PUBLIC_SCHEMA;
 use tenure_sql_core::token_stream::TokenCursor;
-use tenure_sql_core::types::{Type, UserType};
+use tenure_sql_core::types::Type;
 
 use super::definition::FIRST_TEMP_ROUTINE_OID;
 use super::{MemoryMeter, StoredRoutine};
@@ -195,19 +195,10 @@ impl Schema<'_> {
         })
     }
 
-    /// Returns whether every writer applies the domains in a routine's signature.
-    pub(crate) fn records_signature_domains(&self) -> bool {
-        self.get_source().get_cluster_version() >= ClusterVersion(6)
-    }
-
     /// Resolves the type of a parameter or a result, and its domain. As in PostgreSQL, it keeps only a domain's modifier.
     pub fn resolve_signature_type(&self, text: &str) -> Result<(Type, Option<TypeOid>), SqlError> {
         match self.resolve_variable_type(text)? {
             (data_type, None) => Ok((data_type.without_modifier(), None)),
-            (data_type, Some(domain_oid)) if !self.records_signature_domains() => {
-                refuse_domain_constraints(&*self.get_user_type(domain_oid)?)?;
-                Ok((data_type, None))
-            }
             resolved => Ok(resolved),
         }
     }
@@ -282,16 +273,4 @@ fn take_type_path(cursor: &mut TokenCursor<'_>) -> Result<Vec<Identifier>, SqlEr
         path.push(cursor.take_identifier()?);
     }
     Ok(path)
-}
-
-fn refuse_domain_constraints(user_type: &UserType) -> Result<(), SqlError> {
-    match user_type.as_domain() {
-        Some(domain) if domain.is_not_null || !domain.checks.is_empty() => {
-            Err(create_unsupported_error(
-                "a parameter or result of a domain with constraints before cluster version 6",
-                "Declare it with the base type, or finish the cluster's upgrade.",
-            ))
-        }
-        _ => Ok(()),
-    }
 }

@@ -225,10 +225,7 @@ pub fn translate_nested(
 pub(crate) const DISCARDED_CALL: [&str; 2] = ["(typeof(", ") = '')"];
 
 /// `cursor` is after the keyword `DO`.
-pub(crate) fn translate_block(
-    cursor: &mut TokenCursor<'_>,
-    schema: Schema<'_>,
-) -> Result<Translation, SqlError> {
+pub(crate) fn translate_block(cursor: &mut TokenCursor<'_>) -> Result<Translation, SqlError> {
     let take_language = |cursor: &mut TokenCursor<'_>| {
         cursor
             .accept("LANGUAGE")
@@ -246,7 +243,6 @@ pub(crate) fn translate_block(
         ));
     }
     check_text_size(&body)?;
-    schema.require_version_5("DO")?;
     let call = format!("{BLOCK_FUNCTION}({})", Value::Text(body).to_sql_literal());
     Ok(Translation {
         statements: vec![format!("SELECT NULL WHERE {}", DISCARDED_CALL.join(&call))],

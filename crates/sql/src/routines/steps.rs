@@ -47,9 +47,6 @@ pub(crate) fn translate_steps(
     statement: &WithStatement<'_>,
     resolver: &mut Resolver<'_>,
 ) -> Result<(Translation, Vec<Column>), SqlError> {
-    resolver
-        .get_schema()
-        .require_version_5("a write inside WITH")?;
     resolver.nested.has_steps = true;
     let (mut translations, mut dependencies) = (Vec::new(), Vec::new());
     for table in &statement.tables {

@@ -291,11 +291,6 @@ impl<'a> Schema<'a> {
         &self.cache.routines
     }
 
-    /// Fails while a node of the cluster may lack `feature`.
-    pub(crate) fn require_version_5(&self, feature: &str) -> Result<(), SqlError> {
-        self.require_version(ClusterVersion(5), feature)
-    }
-
     /// Fails while a node of the cluster may lack `version`, which has added `feature`.
     pub fn require_version(&self, version: ClusterVersion, feature: &str) -> Result<(), SqlError> {
         match self.source.get_cluster_version() >= version {

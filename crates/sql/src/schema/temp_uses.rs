@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tenure_protocol::{ClusterVersion, SqlError, SqlState};
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::lexer::Lexer;
 use tenure_sql_core::quoting::unquote_text;
 use tenure_sql_core::sequence_calls::{DEFAULT_VALUE_FUNCTION, SequenceTarget};
@@ -90,9 +90,7 @@ impl Schema<'_> {
             }
         }
         // A new table has no stored entries until the next change, which keeps these OIDs.
-        if columns.iter().any(|it| it.oid.is_none())
-            && self.source.get_cluster_version() >= ClusterVersion(5)
-        {
+        if columns.iter().any(|it| it.oid.is_none()) {
             let entries = self.allocate_table_entries()?;
             for column in &mut columns {
                 let key = EntryKey::new(EntryKind::Column, &column.table, &column.name);

@@ -11,11 +11,8 @@ use tenure_protocol::statement::{Column, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::advisory::AdvisoryCall;
 use tenure_sql_core::datetime::ClockLiteral;
-use tenure_sql_core::directives::{
-    BOUND_NAMES_DIRECTIVE, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, check_grammar,
-};
+use tenure_sql_core::directives::{BOUND_NAMES_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, check_grammar};
 use tenure_sql_core::errors::create_unsupported_error;
-use tenure_sql_core::search_path::SearchPath;
 use tenure_sql_core::split::split_statements;
 use tenure_sql_core::token_stream::TokenCursor;
 use tenure_sql_core::types::{Type, VOID, oid};
@@ -176,7 +173,6 @@ fn translate_command(
     let is_syntax_check = sql.starts_with(SYNTAX_CHECK_DIRECTIVE);
     let mut schema = schema;
     schema.binds_object_names |= sql.starts_with(BOUND_NAMES_DIRECTIVE);
-    let has_empty_path = sql.starts_with(EMPTY_PATH_DIRECTIVE);
     let mut statements = split_statements(sql);
     let sql = statements.next().unwrap_or_default();
     if statements.next().is_some() {
@@ -188,12 +184,6 @@ fn translate_command(
     if is_syntax_check {
         return check_syntax(sql, schema).map(|()| Translation::default());
     }
-    let empty_path = SearchPath::EMPTY;
-    let schema = if has_empty_path {
-        schema.with_search_path(&empty_path)
-    } else {
-        schema
-    };
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
         Some(command) if command.is_any(DATA_COMMANDS) || command.matches_text("CALL") => {
@@ -233,7 +223,7 @@ fn translate_command(
                 });
             }
             b"listen" | b"unlisten" | b"notify" => return translate_channel_command(sql, schema),
-            b"do" => return translate_block(&mut cursor, schema),
+            b"do" => return translate_block(&mut cursor),
             b"pragma" => (vec![sql.to_string()], ResultShape::Pragma),
             _ => (translate_definition(sql, schema)?, ResultShape::default()),
         },

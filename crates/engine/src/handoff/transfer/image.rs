@@ -5,7 +5,6 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use tenure_pages::{PrivatePages, Snapshot, Version};
 use tenure_protocol::statement::{CursorId, StateId};
-use tenure_protocol::version::FieldSince;
 use tenure_protocol::{ClusterVersion, ConcurrencyControl, IsolationLevel, Lsn, SessionId};
 use tenure_transaction::{ChannelActions, KeyRange, Read, SkippingScans};
 
@@ -37,13 +36,10 @@ pub(super) struct TransactionImage {
     savepoints: Vec<Savepoint>,
     portals: Vec<PortalImage>,
     /// Before that version, the read set of a `READ COMMITTED` transaction names its outdated tables instead.
-    #[serde(with = "FieldSince::<6>")]
     read_tables: Option<TableReads>,
     /// Before that version, the read set has the scans that returned no row.
-    #[serde(with = "FieldSince::<6>")]
     skipping_scans: Option<(SkippingScans, Version)>,
     /// Before that version, the read set has them.
-    #[serde(with = "FieldSince::<6>")]
     check_reads: Vec<Read>,
 }
 

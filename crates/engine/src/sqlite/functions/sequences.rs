@@ -3,7 +3,7 @@
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, Error};
-use tenure_protocol::{ClusterVersion, SqlError, SqlState};
+use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::task::create_stop_error;
 use tenure_sql::schema::Namespace;
 use tenure_sql::sequence_calls::{
@@ -264,17 +264,6 @@ fn find_current_value(row: Option<SequenceRow<'_>>, description: &str) -> rusqli
         statement.find_current_value(sequences, row, use_count)
     })?
     .ok_or_else(|| {
-        // Its messages lack `sequence_use_count`, without which an earlier request's value may be outdated.
-        let storage = with_current_task(|task| task.context.storage.as_ref()?.upgrade()).flatten();
-        if storage.is_some_and(|it| it.get_cluster_version() < ClusterVersion(5)) {
-            let error = SqlError::new(
-                SqlState::FEATURE_NOT_SUPPORTED,
-                format!("{description} needs cluster version 5"),
-            );
-            return encode_error(
-                error.with_hint("Use RETURNING, or finish the cluster's upgrade."),
-            );
-        }
         create_error(
             SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
             format!("{description} is not yet defined in this session"),

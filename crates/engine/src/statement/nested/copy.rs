@@ -8,10 +8,9 @@
 use std::rc::Rc;
 
 use tenure_plpgsql::RunOptions;
-use tenure_protocol::ClusterVersion;
 use tenure_protocol::statement::Execution;
 use tenure_sql::routines::{TriggerCall, TriggerOperation, TriggerTiming};
-use tenure_sql::schema::{Namespace, SchemaSource};
+use tenure_sql::schema::Namespace;
 use tenure_transaction::{LockRequest, TableMode};
 
 use super::{NestedRunner, Prerequisite, Result};
@@ -95,11 +94,7 @@ impl NestedRunner<'_> {
             if is_first || start.postpones_rows {
                 self.fire_statement_triggers(plan, TriggerTiming::Before, snapshot)?;
             }
-            // An older gateway sends no last execution.
-            let has_last_execution = self.connection.get_cluster_version() >= ClusterVersion(5);
-            let table = (plan.translation.written_table.clone())
-                .filter(|_| has_last_execution)
-                .map(|(_, name)| name);
+            let table = (plan.translation.written_table.clone()).map(|(_, name)| name);
             handle.use_deferred_checks(|checks| checks.copy_table = table);
             let result = self.run_compound(plan, &[], snapshot, insert_rows);
             handle.use_deferred_checks(|checks| checks.copy_table = None);
@@ -127,10 +122,6 @@ impl NestedRunner<'_> {
     }
 
     fn must_postpone_rows(&self, plan: &Plan) -> Result<bool> {
-        // An earlier writer could not receive the parts.
-        if self.connection.get_cluster_version() < ClusterVersion(6) {
-            return Ok(false);
-        }
         let schema = self.connection.get_session_schema();
         match &plan.translation.written_table {
             _ if plan.calls_stable_routine() => Ok(true),

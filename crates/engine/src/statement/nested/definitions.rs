@@ -69,7 +69,7 @@ impl NestedRunner<'_> {
             return Ok(skips_first
                 && self.connection.handle.find_buffer_length().is_none()
                 && skip_unused_oids(self.connection, &task.context)?);
-        } else if !skips_first && assigns_main_oids(self.connection, translation) {
+        } else if !skips_first && assigns_main_oids(translation) {
             task.environment.nested.borrow_mut().skips_oids_first = true;
             self.connection.handle.require_page_writes()?;
             if has_unused_oids(self.connection, &task.context)? {

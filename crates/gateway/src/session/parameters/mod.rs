@@ -11,12 +11,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::statement::{IntervalStyle, Settings, Step, TimeZoneId, Timeouts};
-use tenure_protocol::{ClusterVersion, IsolationName, ResourceLimits, SqlError, SqlState};
+use tenure_protocol::{IsolationName, ResourceLimits, SqlError, SqlState};
 
 use super::image::SharedValues;
 use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
 use crate::wire::backend;
-use tenure_sql_core::SearchPath;
 use tenure_sql_core::settings::{
     self, APPLICATION_NAME, DEFINITIONS, IDLE_IN_TRANSACTION_TIMEOUT, LOCK_TIMEOUT,
     SESSION_AUTHORIZATION, STATEMENT_TIMEOUT, TIME_ZONE, find_definition, normalize_value,
@@ -27,8 +26,6 @@ pub(super) use tenure_sql_core::settings::{
     iter_names, parse_boolean, parse_isolation,
 };
 
-/// From this version on, each statement carries its [`Settings`].
-pub(super) const SETTINGS_VERSION: ClusterVersion = ClusterVersion(5);
 const MAX_PARAMETER_COUNT: usize = 256;
 /// Each change under a new savepoint keeps a copy of all values.
 const MAX_SNAPSHOT_COUNT: usize = 1000;
@@ -258,26 +255,6 @@ impl Parameters {
 
     pub(super) fn get_settings(&self) -> &Settings {
         &self.settings
-    }
-
-    /// Fails if a writer of `cluster_version` would resolve names in other schemas than the `search_path` has.
-    pub(crate) fn check_search_path(
-        &self,
-        cluster_version: ClusterVersion,
-    ) -> Result<(), SqlError> {
-        if cluster_version >= SETTINGS_VERSION {
-            return Ok(());
-        }
-        let path = SearchPath::from_settings(&self.settings);
-        if matches!(
-            Vec::from_iter(path.iter_schemas())[..],
-            [] | ["public"] | ["public", "pg_catalog"]
-        ) {
-            return Ok(());
-        }
-        let message = format!("this search_path needs cluster version {SETTINGS_VERSION}");
-        Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-            .with_hint("List only public, and qualify the names in other schemas."))
     }
 
     pub(super) fn get_user(&self) -> &str {

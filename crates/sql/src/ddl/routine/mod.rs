@@ -52,7 +52,6 @@ pub(super) fn create_routine(
     is_replacement: bool,
 ) -> Result<(), SqlError> {
     let syntax = RoutineSyntax::parse(parser)?;
-    script.require_stored_catalog("a function or procedure")?;
     let schema_name = match &syntax.schema_name {
         Some(name) => name.clone(),
         None => match script.session_schema.list_path_schemas()?.first() {
@@ -244,7 +243,7 @@ fn resolve_definition(
             .ok_or_else(|| create_definition_error("function result type must be specified"))?,
     };
     definition.result_domain_oid = result_domain_oid;
-    definition.records_domains = schema.records_signature_domains();
+    definition.records_domains = true;
     match definition.result {
         RoutineResult::Trigger if definition.language == Language::Sql => Err(
             create_definition_error("SQL functions cannot return type trigger"),

@@ -157,9 +157,6 @@ impl TableEditor<'_, '_> {
         let column = &mut self.current.table.columns[index];
         if column.identity == Some(Identity::Serial) {
             column.identity = None;
-            column
-                .sequence
-                .take_if(|_| !self.script.has_stored_catalog());
         }
         column.default = default;
         let domain_oid = column.domain.take().map(|it| it.get_oid());

@@ -1,6 +1,6 @@
 //! `DROP COLUMN`, and what depends on a column.
 
-use tenure_protocol::{ClusterVersion, SqlError};
+use tenure_protocol::SqlError;
 use tenure_sql_core::quoting::quote_name;
 
 use super::TableEditor;
@@ -72,10 +72,7 @@ impl TableEditor<'_, '_> {
         let counter = (self.current.table.columns[index].sequence.take()).and_then(|it| it.counter);
         (self.script.cascaded_counters).extend(counter.filter(|_| cascades).map(|it| it.name));
         self.current.table.dropped_column = table.has_recheck().then(|| name.clone());
-        // fdb380dc numbers the columns without gaps, so each handoff would change the numbers.
-        if self.script.schema.get_source().get_cluster_version() >= ClusterVersion(6) {
-            self.current.table.reserve_column_number(index);
-        }
+        self.current.table.reserve_column_number(index);
         self.write_changes()?;
         self.current.table.dropped_column = None;
         self.current.table.columns.remove(index);

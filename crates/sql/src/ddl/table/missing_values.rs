@@ -1,6 +1,6 @@
 //! Adds a column, or changes the default of an added one, without copying the table.
 
-use tenure_protocol::{ClusterVersion, SqlState};
+use tenure_protocol::SqlState;
 use tenure_sql_core::errors::render_error;
 use tenure_sql_core::quoting::quote_name;
 use tenure_sql_core::routines::calls::iter_routine_ids;
@@ -8,9 +8,6 @@ use tenure_sql_core::routines::calls::iter_routine_ids;
 use super::TableEditor;
 use crate::schema::Namespace;
 use crate::schema::definition::MissingValue;
-
-/// An older writer would use a missing value as the default.
-const MISSING_VALUES_VERSION: ClusterVersion = ClusterVersion(5);
 
 impl TableEditor<'_, '_> {
     /// Gives the stored rows the present value of a new column's default, which is not volatile.
@@ -51,8 +48,6 @@ impl TableEditor<'_, '_> {
     }
 
     fn can_store_missing_values(&self) -> bool {
-        self.stored.is_some()
-            && self.get_namespace() == Namespace::Main
-            && self.script.schema.get_source().get_cluster_version() >= MISSING_VALUES_VERSION
+        self.stored.is_some() && self.get_namespace() == Namespace::Main
     }
 }

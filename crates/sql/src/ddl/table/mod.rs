@@ -173,16 +173,6 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
     }
 
     pub fn finish(mut self) -> Result<(), SqlError> {
-        if self
-            .current
-            .table
-            .columns
-            .iter()
-            .any(|it| it.data_type.has_internal_form() || it.data_type.is_storable_registered())
-        {
-            self.script
-                .require_stored_catalog("a column of this type")?;
-        }
         check_extension_types(
             self.script.schema,
             self.current.table.columns.iter().map(|it| it.data_type),

@@ -43,8 +43,6 @@ impl TableEditor<'_, '_> {
                 "Drop the identity.",
             ));
         }
-        self.script
-            .require_stored_catalog("changing the owner of a sequence")?;
         self.assign_counter(index, false)?;
         let column = &mut self.current.table.columns[index];
         if let (Some(_), Some(target)) = (identity, column.find_counter_target()) {
@@ -266,8 +264,7 @@ impl TableEditor<'_, '_> {
         {
             column.not_null.get_or_insert_default();
         }
-        // Before version 5, the sequence of a dump has no counter until it becomes the default.
-        if sequence.counter.is_some() || !uses_sequence && !self.script.has_stored_catalog() {
+        if sequence.counter.is_some() {
             return Ok(());
         }
         let next_value = self

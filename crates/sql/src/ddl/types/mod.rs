@@ -59,7 +59,6 @@ fn take_new_name(parser: &mut Parser<'_>, script: &Script<'_>) -> Result<String,
 }
 
 fn add_type(script: &mut Script<'_>, stored_name: &str, body: &TypeBody) -> Result<(), SqlError> {
-    script.require_stored_catalog("a type or domain")?;
     check_name_available(script.schema, stored_name)?;
     for edit in EntryKey::new(EntryKind::Type, "", stored_name)
         .render_creation(&serde_json::json!(body).to_string())
