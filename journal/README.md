@@ -12,6 +12,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Operations that a new leader resumes](decisions/control-plane/controller-planner.md)
 - [Migrating every database's schema](decisions/control-plane/fleet-migration.md)
 - [Autoscaling, admission and the fleet scenarios](decisions/control-plane/fleet.md)
+- [A restored catalog deletes nothing until the operator says so](decisions/control-plane/held-history.md)
 - [Restoring a million databases](decisions/control-plane/large-restores.md)
 - [Judging health by links](decisions/control-plane/link-health.md) (superseded)
 - [Thousands of failovers at once](decisions/control-plane/mass-failovers.md)
@@ -383,16 +384,19 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A pooler's next client got the previous one's temp table and lock](bugs/gateway/interrupted-discard.md)
 - [A failed replacement left sessions without their leases](bugs/gateway/lease-after-failed-replacement.md)
 - [A confirmed `LISTEN` was forgotten](bugs/gateway/listen-in-partial-result.md)
+- [`db migrate` repeated a permanent error for 30 s](bugs/gateway/migration-retries-any-error.md)
 - [pgJDBC's ping postponed every handoff](bugs/gateway/named-ping.md)
 - [A notice of a cursor's function closed the connection](bugs/gateway/notice-after-fetch.md)
 - [A notification arrived after its channel's `UNLISTEN`](bugs/gateway/notification-after-unlisten.md)
 - [A busy listener got no notification](bugs/gateway/notifications-withheld-by-text.md)
 - [The next writer reused the OID of a type that was rolled back](bugs/gateway/oid-reused-by-next-writer.md)
+- [A message over the limit often ended its connection without an error](bugs/gateway/oversized-message-loses-its-error.md)
 - [A cursor read another schema's table](bugs/gateway/portal-with-later-search-path.md)
 - [A prepared query kept a column's former scale](bugs/gateway/prepared-query-keeps-modifier.md)
 - [`pg_catalog.pg_notify` was delivered in spite of `40001`](bugs/gateway/qualified-notify.md)
 - [A write after an error committed before the `Sync`](bugs/gateway/query-after-failed-execute.md)
 - [`UNLISTEN *; LISTEN` in one transaction lost notifications](bugs/gateway/renewed-listen.md)
+- [A resumed portal ended with the tag `SHOW`](bugs/gateway/resumed-portal-tag.md)
 - [asyncpg swapped the fields of a type that had an earlier type's OID](bugs/gateway/reused-type-oid.md)
 - [`REVOKE ... FROM PUBLIC` silently did nothing](bugs/gateway/revoke-without-effect.md)
 - [A routine behind a cursor had the path of the `DECLARE`](bugs/gateway/routine-with-path-of-declare.md)
@@ -401,6 +405,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A postponed handoff closed a session at its advisory unlock](bugs/gateway/timeout-of-request-held-by-writer.md)
 - [A session without a lease had the wrong `statement_timeout`](bugs/gateway/timeouts-of-released-session.md)
 - [A cancel over TLS was reported as failed](bugs/gateway/tls-cancel.md)
+- [A vanished client kept its advisory lock for 945 s](bugs/gateway/vanished-client-keeps-its-lock.md)
 
 ## bugs/import-and-export
 
@@ -981,6 +986,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Restored databases had the size of the backup](bugs/store-and-disk-identity/restore-stale-size.md)
 - [A restore told an acceptor's replacement that it was superseded](bugs/store-and-disk-identity/restore-supersedes-replacement.md)
 - [A large restore was cancelled by its own command](bugs/store-and-disk-identity/restore-timeout.md)
+- [A restore lost commits without asking](bugs/store-and-disk-identity/restore-without-acceptors.md)
 - [A catalog restore reset settings without a report](bugs/store-and-disk-identity/restored-successor-settings.md)
 - [A catalog restore revived a replaced database](bugs/store-and-disk-identity/revived-predecessor.md)
 - [A rollback just after a branch escaped the other page servers](bugs/store-and-disk-identity/rollback-after-branch.md)

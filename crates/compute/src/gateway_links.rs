@@ -6,10 +6,10 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::{LinkId, answer_for_unknown_writer};
 use tenure_node::links::Links;
+use tenure_protocol::WriterId;
 use tenure_protocol::messages::session::{
     GatewayMessage, SessionCommand, SessionService, WriterMessage,
 };
-use tenure_protocol::{ClusterVersion, WriterId};
 use tenure_rpc::{FairSender, Incoming};
 
 use crate::writer_handle::WriterDirectory;
@@ -45,7 +45,6 @@ impl GatewayLinks {
         let Ok((sender, mut receiver)) = incoming.accept_stream::<SessionService>().await else {
             return;
         };
-        let is_upgraded = sender.get_newest_version() >= ClusterVersion::FIRST_WITH_WRITE_BUFFERS;
         let _closer =
             links.close_when_cut_off(sender.clone(), move |peer| caller == (&peer.id).into());
         self.senders
@@ -63,11 +62,7 @@ impl GatewayLinks {
                     continue;
                 }
                 writer.update(|machine, now| {
-                    let is_watch = matches!(message, GatewayMessage::Watch);
                     machine.handle_gateway_message(link, message, now);
-                    if is_watch && is_upgraded {
-                        machine.handle_upgraded_watch(link);
-                    }
                 });
             } else if let Some(answer) = answer_for_unknown_writer(&message) {
                 self.send(link, id, answer);

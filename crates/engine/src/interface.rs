@@ -31,11 +31,6 @@ pub struct Completion {
 pub enum EngineError {
     #[error(transparent)]
     Record(#[from] RecordError),
-    #[error(
-        "{0} open transactions cannot move between this build and the last release; upgrade the \
-         gateways first, and migrate session state"
-    )]
-    IncompatibleTransactions(usize),
     #[error("page {number} has {size} bytes, or is outside a database of {page_count} pages")]
     InvalidPage {
         number: PageNumber,

@@ -80,10 +80,6 @@ impl Gateway {
         self.sql_address
     }
 
-    pub fn get_http_address(&self) -> Option<SocketAddr> {
-        self.process.sockets.http.as_ref()?.local_addr().ok()
-    }
-
     pub async fn serve(self) -> Result<(), Error> {
         let (process, mut queues) = (self.process, self.queues);
         let node = process.node.clone();

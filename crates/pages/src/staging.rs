@@ -11,7 +11,7 @@ use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::staging::{PageBitmap, RecordKind};
-use tenure_protocol::{ClusterVersion, Lsn, SqlError, SqlState};
+use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_runtime::clock::get_unix_time_us;
 use tenure_runtime::coroutine::{record_work, suspend_until};
 
@@ -34,10 +34,9 @@ pub(crate) struct StagedRun {
 }
 
 impl PageStore {
-    /// Returns whether every node reads staged records, and the current task can wait for the log.
+    /// Returns whether the current task can wait for the log.
     pub(crate) fn can_stage_records(&self) -> bool {
-        self.storage.get_cluster_version() >= ClusterVersion::FIRST_WITH_STAGED_RECORDS
-            && self.with_task(|task| task.get_resources().usage.can_yield) == Some(true)
+        self.with_task(|task| task.get_resources().usage.can_yield) == Some(true)
     }
 
     /// Returns whether any other record would discard this writer's staged ones.

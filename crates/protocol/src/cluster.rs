@@ -6,7 +6,6 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::version::FieldSince;
 use crate::{
     DefaultIsolation, GatewaySettings, IdleLeaseTimeout, Lsn, NodeId, ResourceLimits, Revision,
     Term, WriterId,
@@ -124,11 +123,8 @@ pub struct DatabaseSettings {
     pub session_state: SessionStatePolicy,
     pub max_sessions: u32,
     pub concurrency_control: ConcurrencyControl,
-    #[serde(with = "FieldSince::<5>")]
     pub default_isolation: DefaultIsolation,
-    #[serde(with = "FieldSince::<5>")]
     pub idle_lease_timeout: IdleLeaseTimeout,
-    #[serde(with = "FieldSince::<5>")]
     pub limits: ResourceLimits,
 }
 

@@ -6,10 +6,7 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::ClusterVersion;
 use crate::statement::StateId;
-
-pub const NOTIFICATION_VERSION: ClusterVersion = ClusterVersion(5);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Notification {

@@ -26,9 +26,6 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// The first version whose handshake and catalog have version ranges.
     pub const FIRST_NEGOTIATED: Self = Self(2);
-    /// Builds that support this version move transactions to each other, whichever one is committed.
-    pub const FIRST_WITH_WRITE_BUFFERS: Self = Self(5);
-    pub const FIRST_WITH_STAGED_RECORDS: Self = Self(5);
     /// Earlier versions remain only in stored catalogs, which the leader upgrades.
     pub const OLDEST_SUPPORTED: Self = Self(6);
     pub const NEWEST: Self = Self(7);

@@ -13,7 +13,6 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
-use tenure_protocol::version::FieldSince;
 
 use crate::key_log::{KeyLog, KeyOperation, LoggedKey, MAX_KEY_SIZE};
 use crate::prefix_index::{KeyUse, PrefixIndex};
@@ -47,7 +46,6 @@ struct Commit {
     /// whose update counts as a change of their keys.
     key_locks: Vec<(TreeId, Key, LockMode)>,
     /// Present if a transaction that has used `SKIP LOCKED` was open.
-    #[serde(with = "FieldSince::<6>")]
     reads: Option<Box<CommitReads>>,
 }
 

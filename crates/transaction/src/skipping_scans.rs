@@ -229,10 +229,6 @@ impl SkippingScans {
         filter_fields.chain(bounds.flat_map(SortBound::iter_fields))
     }
 
-    pub fn iter_empty_scans(&self) -> impl Iterator<Item = &Read> {
-        (self.scans.iter().filter(|it| !it.has_claimed_row)).flat_map(|it| it.reads.iter())
-    }
-
     /// Estimates the bytes that it has allocated.
     pub fn get_size(&self) -> usize {
         self.check_reads.get_size() + self.scans.iter().map(Scans::get_size).sum::<usize>()

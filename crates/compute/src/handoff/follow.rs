@@ -6,7 +6,6 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use tenure_consensus::feed::{FollowError, Follower, FollowerEvent, MAX_DEFERRAL_TIME};
-use tenure_engine::TransferFormat;
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::WriterId;
 use tenure_protocol::messages::handoff::{CandidateMessage, HandoffService, PredecessorMessage};
@@ -59,8 +58,7 @@ impl Candidacy {
     }
 
     async fn follow_writer(self: Rc<Self>, sender: PredecessorSender, inbox: Inbox) {
-        let format = TransferFormat::for_peer(sender.get_newest_version());
-        let target = EngineTarget::new(&self.storage, format, self.final_part.clone());
+        let target = EngineTarget::new(&self.storage, self.final_part.clone());
         let mut follower = Follower::new(target);
         let Err(error) = self.apply_messages(&mut follower, &sender, inbox).await;
         if !follower.is_complete() {

@@ -8,7 +8,7 @@ use tenure_engine::{Database, TempExporter, TempPart, TransactionExporter, Trans
 use tenure_protocol::messages::compute_control::Blocker;
 use tenure_protocol::messages::handoff::{FinalState, StatePart};
 use tenure_protocol::messages::session::PinReason;
-use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_protocol::{Lsn, SqlError};
 
 use super::page_copy::PageCopy;
 use crate::storage::WriterStorage;
@@ -125,9 +125,6 @@ impl EngineSource {
     }
 
     fn take_transactions(&mut self) -> Option<StatePart> {
-        if self.format == TransferFormat::Released {
-            return None;
-        }
         (self.transactions.export_ahead(MAX_PART_SIZE)).map(StatePart::StagedTransactions)
     }
 
@@ -147,7 +144,6 @@ impl EngineSource {
         };
         let sessions = self.temp_objects.list_blockers(&sessions).into_iter();
         let transactions = match self.format {
-            TransferFormat::Released => self.engine.list_open_transactions(),
             TransferFormat::OtherRelease => {
                 let mut sessions = self.transactions.list_blockers();
                 sessions.extend(self.engine.list_sessions_with_started_cursors());
@@ -204,13 +200,7 @@ impl FeedSource for EngineSource {
         let temp_parts = self.temp_objects.export_final(&sessions)?;
         let mut parts: Vec<_> = temp_parts.into_iter().map(convert_temp_part).collect();
         parts.extend(self.take_scan_results());
-        parts.push(StatePart::Transactions(match self.format {
-            TransferFormat::Released => (self.engine.export_released_part())
-                .map_err(|error| SqlError::new(SqlState::OBJECT_IN_USE, error.to_string()))?,
-            TransferFormat::OtherRelease | TransferFormat::Current => {
-                self.transactions.export_final()
-            }
-        }));
+        parts.push(StatePart::Transactions(self.transactions.export_final()));
         Ok(parts)
     }
 

@@ -1,11 +1,10 @@
 //! Installs the parts of a feed in the candidate's engine.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_consensus::feed::FeedTarget;
-use tenure_engine::{Database, EngineError, HotStatement, TempImporter, TempPart, TransferFormat};
+use tenure_engine::{Database, EngineError, HotStatement, TempImporter, TempPart};
 use tenure_protocol::messages::handoff::StatePart;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber, StartupImage};
 use tenure_protocol::{Lsn, SessionId, SqlError};
@@ -13,8 +12,6 @@ use tokio::task::JoinSet;
 
 use super::final_part::{MAX_POSTPONED_SIZE, PostponedPart};
 use crate::storage::WriterStorage;
-
-const QUIESCENCE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum TargetError {
@@ -28,7 +25,6 @@ pub enum TargetError {
 
 pub struct EngineTarget {
     storage: Rc<WriterStorage>,
-    format: TransferFormat,
     final_part: Rc<PostponedPart>,
     temp_objects: TempImporter,
     /// The task that prepares statements. It ends with the feed.
@@ -36,14 +32,9 @@ pub struct EngineTarget {
 }
 
 impl EngineTarget {
-    pub fn new(
-        storage: &Rc<WriterStorage>,
-        format: TransferFormat,
-        final_part: Rc<PostponedPart>,
-    ) -> Self {
+    pub fn new(storage: &Rc<WriterStorage>, final_part: Rc<PostponedPart>) -> Self {
         Self {
             storage: Rc::clone(storage),
-            format,
             final_part,
             temp_objects: TempImporter::default(),
             preparation: JoinSet::new(),
@@ -52,15 +43,6 @@ impl EngineTarget {
 
     fn get_engine(&self) -> Result<Database, TargetError> {
         self.storage.writer.get_engine().ok_or(TargetError::Closed)
-    }
-
-    /// Delays the acknowledgement that lets the predecessor freeze.
-    async fn wait_for_quiescence(&self) -> Result<(), TargetError> {
-        while !(self.storage.writer).update(|machine, now| machine.poll_quiescence(now)) {
-            tokio::time::sleep(QUIESCENCE_POLL_INTERVAL).await;
-            self.get_engine()?;
-        }
-        Ok(())
     }
 }
 
@@ -116,9 +98,6 @@ impl FeedTarget for EngineTarget {
             StatePart::AwaitStatements => {
                 self.preparation.join_next().await;
                 engine.wait_for_staged_commits().await;
-                if self.format == TransferFormat::Released {
-                    self.wait_for_quiescence().await?;
-                }
             }
             StatePart::StagedTempObjects(contents) => {
                 let part = TempPart {
@@ -133,10 +112,6 @@ impl FeedTarget for EngineTarget {
                     completed_copy: Some((session, id)),
                 };
                 self.temp_objects.import_part(&engine, part).await?
-            }
-            StatePart::StagedTransactions(_) if self.format == TransferFormat::Released => {}
-            StatePart::Transactions(part) if self.format == TransferFormat::Released => {
-                engine.install_released_part(&part)?
             }
             StatePart::StagedTransactions(part) => engine.stage_transactions(&part)?,
             StatePart::Transactions(part) if part.len() <= MAX_POSTPONED_SIZE => {

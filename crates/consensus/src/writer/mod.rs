@@ -33,7 +33,6 @@ mod log_end;
 mod log_scan;
 mod notifications;
 mod output;
-mod quiescence;
 mod requests;
 mod resolution;
 mod sessions;
@@ -60,7 +59,6 @@ use gate::Gate;
 use handoff::Handoff;
 use log_end::Attribution;
 pub use output::Execution;
-use quiescence::Quiescence;
 pub use requests::answer_for_unknown_writer;
 use resolution::Resolution;
 use sessions::Sessions;
@@ -108,7 +106,6 @@ pub struct Writer {
     /// For a candidate: when it received the final LSN, and the handoff's phases until then.
     inherited_freeze: Option<(Timestamp, PhaseDurations)>,
     sessions: Sessions,
-    quiescence: Quiescence,
     gate: Gate,
     attribution: Attribution,
     resolution: Resolution,
@@ -157,7 +154,6 @@ impl Writer {
             is_log_end_staged: false,
             inherited_freeze: None,
             sessions: Sessions::default(),
-            quiescence: Quiescence::default(),
             gate: Gate::default(),
             attribution: Attribution::default(),
             resolution: Resolution::default(),

@@ -8,7 +8,6 @@ mod host;
 mod leases;
 mod outcomes;
 mod output_gate;
-mod quiescence;
 mod stalls;
 mod standby;
 mod transactions;

@@ -32,10 +32,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use tenure_node::{Node, get_unix_time_us};
-use tenure_protocol::messages::page_server::StoreWrite;
-use tenure_protocol::{DatabaseId, NodeId, Revision};
+use tenure_protocol::{DatabaseId, Revision};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
@@ -83,8 +82,6 @@ pub(crate) struct Controller {
     pub build_lock: tokio::sync::RwLock<()>,
     /// The most recent first.
     validated_ids: Mutex<Vec<DatabaseId>>,
-    /// Before cluster version 5, the catalog does not have these.
-    last_store_writes: Mutex<FxHashMap<NodeId, StoreWrite>>,
     /// The databases whose latest election may need a [record](term_records).
     reelected_ids: Mutex<FxHashSet<DatabaseId>>,
     process_nonce: u64,
@@ -132,7 +129,6 @@ impl Controller {
             restore_lock: tokio::sync::Mutex::default(),
             build_lock: tokio::sync::RwLock::default(),
             validated_ids: Mutex::default(),
-            last_store_writes: Mutex::default(),
             reelected_ids: Mutex::default(),
             process_nonce: rand::random(),
             started_at: Instant::now(),

@@ -8,7 +8,7 @@ use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse,
 };
 use tenure_protocol::messages::page_server::StoreWrite;
-use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, NodeId, Peer, Revision};
+use tenure_protocol::{CatalogId, DatabaseId, NodeId, Peer, Revision};
 
 use super::Controller;
 use super::clients::{CALL_TIMEOUT, SessionListing};
@@ -52,11 +52,7 @@ impl Controller {
         report: Option<(NodeId, StoreWrite)>,
     ) -> Result<ControllerResponse, RequestError> {
         let mut writes = self.read_catalog(|catalog| catalog.get_last_store_writes().clone());
-        if self.read_catalog(Catalog::get_version) < ClusterVersion(5) {
-            let mut volatile_writes = self.last_store_writes.lock();
-            volatile_writes.extend(report);
-            writes.extend(volatile_writes.clone());
-        } else if let Some((node, write)) = report
+        if let Some((node, write)) = report
             && writes.insert(node.clone(), write) != Some(write)
         {
             self.propose_command(Command::RecordStoreWrite(node, write))
@@ -173,13 +169,10 @@ impl requests::Leader for Arc<Controller> {
     }
 
     async fn list_session_ids(&self, id: DatabaseId) -> Result<ControllerResponse, RequestError> {
-        let result = match self.read_catalog(Catalog::get_version) >= ClusterVersion(5) {
-            true => self
-                .submit_session_listing(id)
-                .await
-                .ok_or(RequestError::Timeout("the gateways"))??,
-            false => Arc::new(requests::list_session_ids(self, vec![id]).await?),
-        };
+        let result = self
+            .submit_session_listing(id)
+            .await
+            .ok_or(RequestError::Timeout("the gateways"))??;
         Ok(result.build_response(id))
     }
 

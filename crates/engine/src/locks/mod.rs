@@ -26,7 +26,7 @@ pub use read_recorder::{ReadRecorder, RecordingGuard};
 pub use reads::{ReadLockOutcome, ReadingStatement};
 pub use release_history::ReleaseHistory;
 pub use table_changes::TableChanges;
-pub use tenure_transaction::{AdvisoryKey, LockMode};
+pub use tenure_transaction::AdvisoryKey;
 pub use transfer::LocksImage;
 pub use waiter::{LockWaiter, wait_for_resumptions};
 pub use write_lock::{WriteGuard, WriteLock};

@@ -25,14 +25,6 @@ struct Release {
 }
 
 impl ReleaseHistory {
-    /// Assumes that every lock was released at `pruned_lsn`.
-    pub fn start_at(pruned_lsn: Lsn) -> Self {
-        Self {
-            pruned_lsn,
-            ..Self::default()
-        }
-    }
-
     pub(super) fn add_holder(&mut self, session: SessionId) {
         self.holder_commit_lsns.entry(session).or_default();
     }

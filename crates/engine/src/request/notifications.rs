@@ -1,6 +1,5 @@
 //! Applies the `LISTEN`, `UNLISTEN` and `NOTIFY` of a transaction at its commit.
 
-use tenure_protocol::notification::NOTIFICATION_VERSION;
 use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::SessionState;
 use tenure_protocol::{SqlError, SqlState};
@@ -10,13 +9,7 @@ use crate::statement::scope::TransactionScope;
 
 pub fn check_channel_actions(scope: &TransactionScope<'_>) -> Result<(), SqlError> {
     let (shared, actions) = (scope.context.shared, &scope.transaction.channel_actions);
-    if shared.store.storage.get_cluster_version() < NOTIFICATION_VERSION {
-        let message = format!(
-            "LISTEN and NOTIFY are not supported before cluster version {NOTIFICATION_VERSION}"
-        );
-        return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-            .with_hint("Finish the cluster's upgrade."));
-    } else if shared
+    if shared
         .notifications
         .borrow()
         .count_channels(scope.context.session, actions)

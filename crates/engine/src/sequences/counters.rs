@@ -141,35 +141,6 @@ impl Counters {
         }
     }
 
-    /// Must precede the first use of any counter.
-    pub fn import_floors(
-        &mut self,
-        floors: impl IntoIterator<Item = (u64, i64)>,
-        assigned_floors: impl IntoIterator<Item = u64>,
-    ) {
-        self.assigned_floors = BTreeSet::from_iter(assigned_floors);
-        let default_floors = self.assigned_floors.iter().map(|key| (*key, 0));
-        self.floors = default_floors.chain(floors).collect();
-    }
-
-    /// Returns what a writer of cluster version 4 cannot read from `sqlite_sequence`.
-    pub fn export_floors(&self) -> impl Iterator<Item = (u64, i64)> {
-        let unlogged_counters = self
-            .counters
-            .iter()
-            .filter(|(_, counter)| !counter.is_logged());
-        (unlogged_counters.map(|(table, counter)| (hash_table_name(table), counter.value)))
-            .chain(self.floors.clone())
-    }
-
-    /// Returns the key of each exported floor that must replace even a larger stored value.
-    pub fn export_assigned_floors(&self) -> impl Iterator<Item = u64> {
-        let assigned_counters =
-            (self.counters.iter()).filter(|(_, it)| it.mark.is_none() && it.assignment.is_some());
-        (assigned_counters.map(|(table, _)| hash_table_name(table)))
-            .chain(self.assigned_floors.clone())
-    }
-
     pub fn has_floors(&self) -> bool {
         !self.floors.is_empty()
     }

@@ -24,7 +24,7 @@ mod statement;
 mod tests;
 mod usage;
 
-pub use self::counters::{Counters, SequenceHighWaterMarks, Values};
+pub use self::counters::{SequenceHighWaterMarks, Values};
 pub use self::redefinition::{StoredTable, StoredTables};
 pub use self::rowids::find_free_rowid;
 pub use self::state::{SequencePosition, Sequences};

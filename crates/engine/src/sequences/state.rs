@@ -142,15 +142,6 @@ impl Sequences {
         counter.map(|it| it.value)
     }
 
-    /// Returns the counters of each session's temp tables.
-    pub fn iter_temp_counters(&self) -> impl Iterator<Item = (&SessionId, &Counters)> {
-        self.temp_counters.iter()
-    }
-
-    pub fn get_temp_counters(&mut self, session: SessionId) -> &mut Counters {
-        self.temp_counters.entry(session).or_default()
-    }
-
     pub fn has_restarted_after(&self, table: &str, lsn: Lsn) -> bool {
         (self.counters.find_counter(table)).is_some_and(|it| it.restart_lsn > lsn)
     }

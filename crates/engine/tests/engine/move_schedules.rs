@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::maybe_done;
-use tenure_engine::{DatabaseConfig, EngineError};
+use tenure_engine::DatabaseConfig;
 use tenure_protocol::IsolationLevel::{self, ReadCommitted, RepeatableRead, Serializable};
 use tenure_protocol::{ConcurrencyControl, SqlState};
 
@@ -327,28 +327,6 @@ async fn deferred_check_moves_with_its_savepoints() {
         hand_off(&fixture, [&mut client]);
         assert_eq!(find_error(&mut client, ending).await, expected);
     }
-}
-
-#[tokio::test]
-async fn format_of_the_last_release_moves_advisory_locks_and_no_transaction() {
-    let (fixture, [mut client, mut other]) = start_schedule(Serializable).await;
-    let (writer, successor) = (&fixture.database, open_candidate(&fixture));
-    client
-        .query("SELECT pg_advisory_lock(1);; SELECT pg_advisory_lock_shared(2);; BEGIN")
-        .await;
-    assert_eq!(writer.list_open_transactions(), [client.id]);
-    assert!(matches!(
-        writer.export_released_part(),
-        Err(EngineError::IncompatibleTransactions(1))
-    ));
-    client.query("COMMIT").await;
-    writer.try_freeze().unwrap();
-    successor
-        .install_released_part(&writer.export_released_part().unwrap())
-        .unwrap();
-    other.database = successor;
-    let sql = "SELECT pg_try_advisory_lock_shared(1);; SELECT pg_try_advisory_lock(2);; SELECT pg_try_advisory_lock_shared(2)";
-    assert_eq!(other.query(sql).await, ["f", "f", "t"]);
 }
 
 #[tokio::test]

@@ -192,7 +192,7 @@ async fn other_worker_that_finishes_its_job_is_not_missed() {
 
 #[tokio::test(start_paused = true)]
 async fn producer_that_commits_between_a_write_and_its_commit_is_missed() {
-    for version in [None, Some(5), Some(6)] {
+    for version in [None, Some(6), Some(7)] {
         let fixture = Fixture::create(SCHEMA).await;
         (fixture.database).set_concurrency_control(ConcurrencyControl::Optimistic);
         (fixture.storage.cluster_version).set(version.map(ClusterVersion));
@@ -359,7 +359,7 @@ async fn worker_cannot_change_a_table_of_a_running_query() {
 async fn handoff_within_a_release_keeps_the_scans_before_the_cluster_is_upgraded() {
     for (change, expected) in [(ADD_IF_OPEN, "40001"), (ADD_JOB, "ok")] {
         let fixture = Fixture::create(SCHEMA).await;
-        (fixture.storage.cluster_version).set(Some(ClusterVersion(5)));
+        (fixture.storage.cluster_version).set(Some(ClusterVersion(6)));
         let [mut worker, mut producer] = fixture.connect();
         worker.query(&format!("BEGIN;; {}", QUERIES[0])).await;
         producer.query(change).await;

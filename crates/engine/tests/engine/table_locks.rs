@@ -189,7 +189,7 @@ async fn update_after_moves(version: u16, read: &str, change: &str, change_index
 
 #[tokio::test]
 async fn moved_reader_cannot_overwrite_an_exclusive_change() {
-    for version in [5, 6] {
+    for version in [6, 7] {
         for change in EXCLUSIVE_CHANGES {
             for index in 0..3 {
                 let outcome = update_after_moves(version, "TABLE item", change, index).await;
@@ -205,8 +205,8 @@ async fn moved_reader_writes_beside_a_change_that_it_cannot_overwrite() {
         "BEGIN;; INSERT INTO note VALUES (1);; LOCK TABLE note;; UPDATE note SET x = 2;; COMMIT";
     for index in 0..3 {
         for (version, read, change) in [
-            (5, "TABLE item", "UPDATE item SET price = 0"),
-            (5, "TABLE item", other_change),
+            (7, "TABLE item", "UPDATE item SET price = 0"),
+            (6, "TABLE item", other_change),
             (6, "TABLE item", "UPDATE item SET price = 0"),
             (6, "TABLE note", EXCLUSIVE_CHANGES[0]),
         ] {

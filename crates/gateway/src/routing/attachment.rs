@@ -109,9 +109,6 @@ impl Router {
                     self.confirm_attachment(writer, Phase::Serving, now);
                 }
             }
-            Notice::Frozen if self.successor.as_ref().is_some_and(|it| it.id == writer) => {
-                self.start_quiescing(writer, now)
-            }
             Notice::Frozen => self.confirm_attachment(writer, Phase::Frozen, now),
             Notice::Moved(route) => {
                 self.handle_route(route, now);

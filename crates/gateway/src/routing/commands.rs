@@ -456,7 +456,6 @@ impl Router {
         let has_lost_transactions = self.has_lost_transactions();
         let is_admitted = phase == Phase::Serving
             && self.pending_writer.is_none()
-            && !self.check_quiescence_hold(id, now)
             && !self.check_reconnection_hold(id, now);
         let Some(session) = self.sessions.get_mut(&id) else {
             return;

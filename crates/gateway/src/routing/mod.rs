@@ -26,7 +26,6 @@ mod notifications;
 mod outcomes;
 mod partial_results;
 mod pending_writer;
-mod quiescence;
 mod reconnection;
 mod resumption;
 mod termination;
@@ -53,7 +52,6 @@ use self::idle_leases::ReleasedSession;
 pub(crate) use self::interrupts::create_cancel_error;
 pub(crate) use self::outcomes::find_outcome_label;
 use self::pending_writer::PendingWriter;
-use self::quiescence::Quiescence;
 use self::timeouts::Backoff;
 pub use self::timeouts::HOLD_TIMEOUT;
 
@@ -107,7 +105,6 @@ pub struct Router {
     /// The handoff candidate being watched.
     successor: Option<WriterLocation>,
     pending_writer: Option<Box<PendingWriter>>,
-    quiescence: Option<Quiescence>,
     /// Until then, commands outside a transaction wait for a planned reconnection.
     reconnection_deadline: Duration,
     /// The writer that has this router's transactions on a previous connection, until an `Attach` is answered.
@@ -142,7 +139,6 @@ impl Router {
             unanswered_since: None,
             successor: None,
             pending_writer: None,
-            quiescence: None,
             reconnection_deadline: Duration::ZERO,
             writer_with_old_link: None,
             settings: GatewaySettings::default(),
@@ -193,9 +189,6 @@ impl Router {
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
-        if self.actions.is_empty() {
-            self.advance_quiescence();
-        }
         self.actions.pop_front()
     }
 

@@ -1,11 +1,11 @@
 //! Holds new work, so that a busy connection becomes idle and can be replaced without an error.
 //!
 //! Open transactions go on, since held requests may wait for their locks. Between their statements
-//! they move to the new connection, from cluster version 6 on.
+//! they move to the new connection.
 
 use std::time::Duration;
 
-use tenure_protocol::{ClusterVersion, SessionId};
+use tenure_protocol::SessionId;
 use tenure_rpc::Endpoint;
 
 use super::attachment::Phase;
@@ -17,8 +17,8 @@ const MIN_REMAINING_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Router {
     /// Returns whether [`Self::reconnect`] would fail no request, transaction or handoff.
-    pub fn can_reconnect(&self, endpoint: &Endpoint, version: ClusterVersion) -> bool {
-        let can_move_transactions = version >= ClusterVersion(6) && self.is_served_at(endpoint);
+    pub fn can_reconnect(&self, endpoint: &Endpoint) -> bool {
+        let can_move_transactions = self.is_served_at(endpoint);
         let is_served_elsewhere =
             self.get_phase() == Phase::Serving && !self.is_attached_to(endpoint);
         let is_unaffected = |session: &Session| match is_served_elsewhere {
@@ -30,9 +30,7 @@ impl Router {
         };
         // A postponed handoff can last for ever, and the next `Attach` names its candidate again.
         let is_handoff_unaffected = self.successor.as_ref().is_none_or(|successor| {
-            self.get_phase() == Phase::Serving
-                && self.quiescence.is_none()
-                && Recipient::from(successor).endpoint != *endpoint
+            self.get_phase() == Phase::Serving && Recipient::from(successor).endpoint != *endpoint
         });
         is_handoff_unaffected && self.sessions.values().all(is_unaffected)
     }

@@ -18,6 +18,7 @@ use tenure_protocol::messages::gateway_control::CancelKey;
 use tenure_protocol::messages::session::{LeaseHolder, Pins, RequestId, TransactionVersion};
 use tenure_protocol::notification::{NotificationBatch, NotificationRead};
 use tenure_protocol::statement::{Output, Request, SessionState};
+use tenure_protocol::version::FieldSince;
 use tenure_protocol::{
     ClusterVersion, DatabaseId, LoginAccess, LoginGrant, ResourceLimits, Route, SessionId,
     SqlError, SqlState,

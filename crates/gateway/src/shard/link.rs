@@ -120,11 +120,11 @@ async fn wait_until_relay_is_unneeded(shard: &Shard, endpoint: &Endpoint, path: 
             hold_interval = (hold_interval * 2).min(MAX_HOLD_INTERVAL);
         }
         let state = &mut *shard.state.borrow_mut();
-        let (mut can_reconnect, version) = (true, shard.node.get_secret().get_cluster_version());
+        let mut can_reconnect = true;
         for id in (state.links.get(endpoint).into_iter()).flat_map(|it| &it.databases) {
             if let Some(database) = state.databases.get_mut(id) {
                 (database.router).prepare_reconnection(endpoint, hold_deadline);
-                can_reconnect &= database.router.can_reconnect(endpoint, version);
+                can_reconnect &= database.router.can_reconnect(endpoint);
             }
         }
         if can_reconnect {

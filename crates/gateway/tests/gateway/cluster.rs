@@ -40,7 +40,6 @@ pub struct Catalog {
 
 pub struct Cluster {
     pub address: SocketAddr,
-    pub http_address: Option<SocketAddr>,
     pub catalog: Arc<Mutex<Catalog>>,
     pub writer: Writer,
 }
@@ -83,11 +82,10 @@ impl Cluster {
         };
         configure(&mut options);
         let gateway = Gateway::bind(&options).await?;
-        let (address, http_address) = (gateway.get_sql_address(), gateway.get_http_address());
+        let address = gateway.get_sql_address();
         tokio::spawn(gateway.serve());
         Ok(Self {
             address,
-            http_address,
             catalog,
             writer,
         })

@@ -6,7 +6,6 @@ mod idle_leases;
 mod outcomes;
 mod partial_results;
 mod pending_writers;
-mod quiescence;
 mod random;
 mod reconnection;
 mod resumption;

@@ -8,7 +8,7 @@ use crate::script::{Script, create_route};
 fn start_reconnection() -> Script {
     let mut script = Script::with_sessions(2);
     script.begin_transaction(1, 1);
-    let actions = script.reconnect_writer(1, 6).unwrap();
+    let actions = script.reconnect_writer(1).unwrap();
     assert_eq!(actions, "w1 replacelink, w1 attach [s1 s2]");
     assert_eq!(script.submit_write(1), "");
     assert!(script.router.needs_old_link());
@@ -48,13 +48,12 @@ fn transaction_follows_a_handoff_during_the_reconnection() {
 }
 
 #[test]
-fn transaction_moves_only_without_a_request_or_freeze_and_from_version_6_on() {
+fn transaction_moves_only_without_a_request_or_freeze() {
     let mut script = Script::with_sessions(2);
     script.begin_transaction(1, 1);
-    assert_eq!(script.reconnect_writer(1, 5), None);
     script.submit_read(2);
-    assert_eq!(script.reconnect_writer(1, 6), None);
+    assert_eq!(script.reconnect_writer(1), None);
     script.send_reply(1, 2);
     script.send_notice(1, Frozen);
-    assert_eq!(script.reconnect_writer(1, 6), None);
+    assert_eq!(script.reconnect_writer(1), None);
 }

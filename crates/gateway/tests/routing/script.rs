@@ -14,9 +14,7 @@ use tenure_protocol::messages::session::{
 use tenure_protocol::statement::{
     Execution, Reply, Request, SessionState, StateId, Step, Timeouts,
 };
-use tenure_protocol::{
-    ClusterVersion, Peer, Revision, Route, SessionId, Term, WriterId, WriterLocation,
-};
+use tenure_protocol::{Peer, Revision, Route, SessionId, Term, WriterId, WriterLocation};
 use tenure_rpc::Endpoint;
 
 pub struct Script {
@@ -197,13 +195,10 @@ impl Script {
         self.drain_actions()
     }
 
-    /// Returns `None` if the router cannot leave its connection to `writer` in cluster `version`.
-    pub fn reconnect_writer(&mut self, writer: u64, version: u16) -> Option<String> {
+    /// Returns `None` if the router cannot leave its connection to `writer`.
+    pub fn reconnect_writer(&mut self, writer: u64) -> Option<String> {
         let endpoint = Endpoint::from(&create_location(writer));
-        (self
-            .router
-            .can_reconnect(&endpoint, ClusterVersion(version)))
-        .then(|| {
+        (self.router.can_reconnect(&endpoint)).then(|| {
             self.router.reconnect(&endpoint, self.now);
             self.drain_actions()
         })

@@ -152,7 +152,6 @@ pub struct WriterStatus {
     /// Set with `handoff`.
     pub handoff_phases: Option<PhaseDurations>,
     /// The writer's host fills it in from the engine.
-    #[serde(with = "FieldSince::<5>")]
     pub long_statements: Vec<LongStatement>,
 }
 
@@ -217,7 +216,6 @@ pub struct WriterLoad {
     /// As of the end of the interval. It includes the requests that wait for a lock or a page.
     pub running_request_count: u64,
     /// The started requests of each gateway incarnation.
-    #[serde(with = "FieldSince::<5>")]
     pub gateway_request_counts: Vec<(Revision, u64)>,
     #[serde(with = "FieldSince::<7>")]
     pub waits: WaitTimes,

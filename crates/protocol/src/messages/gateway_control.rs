@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::activity::{SessionActivity, StatementTotals};
 use super::session::PinReason;
 use crate::service::define_service;
-use crate::version::{FieldSince, VariantSince};
+use crate::version::VariantSince;
 use crate::{
     DatabaseId, Peer, Revision, Route, SessionId, SqlError, SqlState, Term, WriterId,
     WriterLocation,
@@ -38,14 +38,10 @@ pub enum GatewayRequest {
     FindCancelTarget(CancelKey),
     CancelTarget(CancelTarget),
     /// Closes the affected sessions, and admits none with credentials from before.
-    #[serde(with = "VariantSince::<5>")]
     RevokeSessions((DatabaseId, Revocation)),
     /// With a process id, lists only that session.
-    #[serde(with = "VariantSince::<5>")]
     ListActivity((DatabaseId, Option<i32>)),
-    #[serde(with = "VariantSince::<5>")]
     ListStatements(DatabaseId),
-    #[serde(with = "VariantSince::<5>")]
     ListSessionsOfDatabases(Vec<DatabaseId>),
     /// Lets a gateway start and follow a failover without asking the controller.
     #[serde(with = "VariantSince::<7>")]
@@ -114,7 +110,7 @@ pub struct SessionInfo {
     pub pins: Vec<PinReason>,
     /// Whether it has no session-level advisory lock, and awaits no reply that could grant one.
     pub has_no_advisory_lock: bool,
-    #[serde(default, with = "FieldSince::<5>")]
+    #[serde(default)]
     pub is_lease_released: bool,
 }
 
@@ -127,13 +123,10 @@ pub enum GatewayResponse {
     /// After an error, the old process serves on.
     Replaced(Result<Replacement, String>),
     CancelTarget(CancelTarget),
-    #[serde(with = "VariantSince::<5>")]
     Activity(Vec<SessionActivity>),
     /// A statement occurs once for each shard that has run it.
-    #[serde(with = "VariantSince::<5>")]
     Statements(Vec<(String, StatementTotals)>),
     /// Omits the databases without a session.
-    #[serde(with = "VariantSince::<5>")]
     SessionsOfDatabases(BTreeMap<DatabaseId, Vec<SessionInfo>>),
 }
 

@@ -10,7 +10,8 @@ use super::append::TermHistory;
 use super::controller::ScramVerifier;
 use crate::page::{PageNumber, StartupImage};
 use crate::service::define_service;
-use crate::version::{FieldSince, VariantSince};
+use crate::version::FieldSince;
+use crate::version::VariantSince;
 use crate::{CatalogId, DatabaseId, Epoch, Login, Lsn, NodeId, Peer, Revision, StoreOwner};
 
 define_service! {
@@ -185,19 +186,14 @@ pub enum PageServerRequest {
     /// Returns those of the databases that have objects of an import.
     FindImports(Vec<DatabaseId>),
     /// Asks for the last commit through the LSN that the page server had in memory when the epoch ended.
-    #[serde(with = "VariantSince::<5>")]
     FindIngestedCommit((DatabaseId, Epoch, Lsn)),
     /// Does what [`Self::FenceStoredDatabase`] does for all databases without objects, in one write.
-    #[serde(with = "VariantSince::<5>")]
     WriteFenceList(Vec<DatabaseId>),
     /// Asks for the databases of that request in the epoch.
-    #[serde(with = "VariantSince::<5>")]
     ReadFenceList(Epoch),
     /// Like [`Self::CreateBranch`], for a database that takes the name of another.
-    #[serde(with = "VariantSince::<5>")]
     CreateReplacement(ReplacementIndex),
     /// Asks for every acceptor that has a record.
-    #[serde(with = "VariantSince::<6>")]
     ListAcceptorRecords(()),
     /// Keeps an awake database loaded, and its layers in the disk cache. The flag says that it is busy,
     /// which gives it priority there. A writer repeats it in each [`KEEP_WARM_INTERVAL`].
@@ -393,11 +389,8 @@ pub enum PageServerResponse {
     /// The epoch and checksum of the location at which the page server has found a probe.
     FoundProbe((Epoch, u32)),
     /// The commit's LSN and Unix time in microseconds.
-    #[serde(with = "VariantSince::<5>")]
     IngestedCommit(Option<(Lsn, u64)>),
-    #[serde(with = "VariantSince::<5>")]
     CorruptFenceList(()),
-    #[serde(with = "VariantSince::<6>")]
     AcceptorIds(Vec<NodeId>),
 }
 

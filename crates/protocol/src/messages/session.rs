@@ -8,8 +8,6 @@
 //! A transaction follows its session from one writer to the next. A failed handoff can leave copies
 //! of it on both, so the gateway decides which one is current, by its [`TransactionVersion`].
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -24,10 +22,6 @@ define_service! {
     /// A stream from one gateway shard to one compute shard.
     SessionService: Session, (WriterId, GatewayMessage) => (WriterId, WriterMessage)
 }
-
-/// How long a gateway holds new transactions after a candidate's [`Notice::Frozen`]. With the longest
-/// freeze, it stays within the 10 s for which a handoff may delay a request.
-pub const QUIESCENCE_HOLD_TIME: Duration = Duration::from_secs(4);
 
 /// The gateway thread that owns a set of sessions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -129,11 +123,9 @@ pub enum GatewayMessage {
     Detach,
     Session(SessionId, SessionCommand),
     /// Follows the `Attach` of a holder that knows other settings than the default ones.
-    #[serde(with = "VariantSince::<5>")]
     GetSettings(()),
     /// Precedes the `Attach` of a holder whose previous connection is still open, and has no request in
     /// progress. Its transactions continue on this one, where an `Attach` alone would roll them back.
-    #[serde(with = "VariantSince::<6>")]
     ReplaceLink(LeaseHolder),
 }
 
@@ -162,7 +154,6 @@ pub enum SessionCommand {
     /// transaction of the session.
     ExpectTransaction(Option<TransactionVersion>),
     /// Independent of the session's requests. Only a serving writer takes it.
-    #[serde(with = "VariantSince::<5>")]
     ReadNotifications(NotificationRead),
     /// Gets [`SessionResponse::Running`] if the request runs, unless the writer waits for its first pages.
     #[serde(with = "VariantSince::<7>")]
@@ -179,10 +170,8 @@ pub enum WriterMessage {
     Response(SessionId, RequestId, SessionResponse),
     /// The writer ended the session, which the gateway closes with this fatal error.
     Terminated(SessionId, SqlError),
-    #[serde(with = "VariantSince::<5>")]
     Notifications((SessionId, NotificationBatch)),
     /// Sent at each change, for `GetSettings`, and before the answer to an `Attach` unless they are the default.
-    #[serde(with = "VariantSince::<5>")]
     Settings(GatewaySettings),
     /// Precedes [`Notice::Serving`], and follows a change of the log within about a second.
     #[serde(with = "VariantSince::<7>")]
@@ -197,9 +186,6 @@ pub enum Notice {
     /// The writer takes requests: it was elected, or it thawed.
     Serving(Route),
     /// The writer takes no request. Hold them until the next notice or a newer route.
-    ///
-    /// From a candidate: hold new transactions for [`QUIESCENCE_HOLD_TIME`], and repeat the
-    /// [`GatewayMessage::Watch`] once the open ones have ended. The last release ignores that.
     Frozen,
     /// A handoff is being prepared. Connect to the candidate and [`GatewayMessage::Watch`] it.
     Successor(WriterLocation),

@@ -79,7 +79,7 @@ impl Database {
         let version = get_part_version(&self.shared);
         let part = LatePart {
             head,
-            transaction: TransactionImage::new((&self.shared, version), session, transaction, None),
+            transaction: TransactionImage::new(session, transaction, None),
         };
         Some(encode_with_version(version, &part))
     }
@@ -157,7 +157,6 @@ impl TransactionExporter {
                 && !late_readers.contains(&session)
             {
                 transactions.push(TransactionImage::new(
-                    (&shared, self.version),
                     session,
                     transaction,
                     self.transactions.remove(&session),

@@ -5,8 +5,9 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use tenure_pages::{PrivatePages, Snapshot, Version};
 use tenure_protocol::statement::{CursorId, StateId};
-use tenure_protocol::{ClusterVersion, ConcurrencyControl, IsolationLevel, Lsn, SessionId};
-use tenure_transaction::{ChannelActions, KeyRange, Read, SkippingScans};
+use tenure_protocol::version::FieldSince;
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SessionId};
+use tenure_transaction::{ChannelActions, Read, SkippingScans};
 
 use super::delta::{SentTransaction, StagedTransaction, TransactionDelta};
 use super::page_delta::list_stamps;
@@ -58,26 +59,12 @@ struct PortalImage {
 }
 
 impl TransactionImage {
-    /// `version` is that of its encoding.
     pub fn new(
-        (shared, version): (&DatabaseState, ClusterVersion),
         session: SessionId,
         transaction: &mut Transaction,
         sent: Option<SentTransaction>,
     ) -> Self {
         let mut sent = sent.unwrap_or_else(|| SentTransaction::new(transaction.id));
-        if version < ClusterVersion(6) {
-            transaction.validate_check_reads(0);
-            let changes = &shared.get_locks().table_changes;
-            for table in transaction.read_tables.list_outdated_tables(changes) {
-                transaction.read_set.add_range(table, KeyRange::all());
-            }
-            for scan in
-                (transaction.skipping_scans.iter()).flat_map(|it| it.scans.iter_empty_scans())
-            {
-                transaction.read_set.add_read(scan.clone());
-            }
-        }
         let delta = sent.take_delta(transaction, &mut { usize::MAX });
         // A new field does not compile until it is transferred too.
         let Transaction {

@@ -12,7 +12,6 @@
 //! | `delta`, `page_delta` | Its buffer, read set, unsent rows and private pages |
 //! | `recent_commits` | The commits since the oldest snapshot |
 //! | `other_release` | The cursors that another build may give other rows |
-//! | `released` | The final part of cluster version 4, for a node of the last release |
 //! | `temp_objects` | The sessions' temp databases |
 
 mod delta;
@@ -23,12 +22,11 @@ mod other_release;
 mod page_delta;
 mod parts;
 mod recent_commits;
-mod released;
 mod temp_objects;
 
 pub use self::export::TransactionExporter;
 pub(crate) use self::import::StagedTransactions;
-pub use self::released::TransferFormat;
+pub use self::other_release::TransferFormat;
 pub use self::temp_objects::{TempExporter, TempImporter, TempPart};
 
 #[cfg(test)]
@@ -41,14 +39,10 @@ mod tests {
     fn parts_have_the_golden_encoding_of_their_version() {
         assert_golden("transfer", |version| {
             let mut schema = Schema::new(version);
-            if TransferFormat::for_peer(version) == TransferFormat::Released {
-                schema.add_type::<released::FinalPart>("final part");
-            } else {
-                schema.add_type::<parts::Batch>("ahead batch");
-                schema.add_type::<parts::FinalPart>("final part");
-                schema.add_type::<tenure_transaction::CommitDelta>("recent commits");
-                schema.add_type::<parts::LatePart>("late part");
-            }
+            schema.add_type::<parts::Batch>("ahead batch");
+            schema.add_type::<parts::FinalPart>("final part");
+            schema.add_type::<tenure_transaction::CommitDelta>("recent commits");
+            schema.add_type::<parts::LatePart>("late part");
             schema.add_type::<temp_objects::Contents>("temp objects");
             schema.to_string()
         });

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tenure_pages::{LastWrittenLsns, PageVersion, Version};
 use tenure_protocol::statement::SchemaId;
 use tenure_protocol::version::with_message_version;
-use tenure_protocol::{ClusterVersion, Lsn, SessionId};
+use tenure_protocol::{ClusterVersion, Lsn, SessionId, VersionRange};
 use tenure_transaction::{LockDelta, LockTableImage, NotificationQueue};
 
 use super::delta::TransactionDelta;
@@ -80,7 +80,7 @@ impl Batch {
 }
 
 pub(super) fn get_part_version(shared: &DatabaseState) -> ClusterVersion {
-    (shared.store.storage.get_cluster_version()).max(ClusterVersion::FIRST_WITH_WRITE_BUFFERS)
+    shared.store.storage.get_cluster_version()
 }
 
 pub(super) fn encode_with_version(version: ClusterVersion, value: &impl Serialize) -> Bytes {
@@ -90,7 +90,7 @@ pub(super) fn encode_with_version(version: ClusterVersion, value: &impl Serializ
 
 pub(super) fn decode_part<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EngineError> {
     let (version, bytes) = split_version(bytes)?;
-    if !(ClusterVersion::FIRST_WITH_WRITE_BUFFERS..=ClusterVersion::NEWEST).contains(&version) {
+    if !VersionRange::SUPPORTED.contains(version) {
         return Err(create_transfer_error(format!(
             "a part has the encoding of version {version}"
         )));
@@ -99,7 +99,7 @@ pub(super) fn decode_part<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Engine
         .map_err(create_transfer_error)
 }
 
-pub(super) fn split_version(bytes: &[u8]) -> Result<(ClusterVersion, &[u8]), EngineError> {
+fn split_version(bytes: &[u8]) -> Result<(ClusterVersion, &[u8]), EngineError> {
     let (version, rest) = (bytes.strip_prefix(&VERSION_MARKER))
         .and_then(<[u8]>::split_first_chunk)
         .ok_or_else(|| create_transfer_error("a part has no version"))?;

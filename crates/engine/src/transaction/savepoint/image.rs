@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use tenure_pages::UndoPosition;
-use tenure_protocol::version::FieldSince;
 use tenure_transaction::LockPosition;
 
 use crate::foreign_keys::DeferredPosition;
@@ -19,7 +18,6 @@ pub struct Savepoint {
     pub sequence_position: SequencePosition,
     pub page_position: Option<UndoPosition>,
     pub page_removal_count: usize,
-    #[serde(with = "FieldSince::<6>")]
     pub check_read_count: usize,
     pub has_later_write: bool,
 }
