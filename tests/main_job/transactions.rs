@@ -54,6 +54,7 @@ async fn transactions_that_start_with_a_write_do_not_abort() {
         (Script::Insert, None),
         (Script::Order, None),
         (Script::Tpcb, None),
+        (Script::Orm, None),
         (Script::Order, Some("optimistic")),
     ] {
         let options = InteractiveOptions {
@@ -74,7 +75,9 @@ async fn transactions_that_start_with_a_write_do_not_abort() {
             .await
             .unwrap();
         assert!(
-            report.violations.is_empty() && report.abort_fraction == 0.0,
+            report.violations.is_empty()
+                && report.commits_per_second > 0.0
+                && (report.abort_fraction == 0.0 || script == Script::Orm),
             "{report:?}"
         );
     }

@@ -41,6 +41,15 @@ impl Connection {
         Ok(timeout(REQUEST_TIMEOUT, self.client.batch_execute(sql)).await??)
     }
 
+    /// Prepares the named statements that [`Self::query_rows`] would prepare at their first use.
+    pub async fn prepare_statements(&mut self, texts: Vec<String>) -> Result<(), Failure> {
+        for sql in texts {
+            let statement = timeout(REQUEST_TIMEOUT, self.client.prepare(&sql)).await??;
+            self.prepared.insert(sql, statement);
+        }
+        Ok(())
+    }
+
     /// The caller sets the timeout, once for a whole transaction.
     pub async fn query_rows(
         &mut self,

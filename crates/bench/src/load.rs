@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use tenure_checker::{History, Isolation, Outcome, Transaction, Verdict, ViolationKind};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::application::THINK_TIME;
 use crate::connection::{self, Connection, REQUEST_TIMEOUT};
@@ -143,12 +143,16 @@ impl Load {
 
         let session_count = shared.options.get_total_session_count();
         let (ready_sender, mut ready_receiver) = mpsc::channel(session_count);
+        let (_all_ready_sender, all_ready) = watch::channel(());
         for thread_index in 0..shared.options.thread_count.get() {
             let (shared, ready_sender) = (shared.clone(), ready_sender.clone());
+            let all_ready = all_ready.clone();
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .build()?;
-            let run = move || runtime.block_on(run_sessions(&shared, thread_index, ready_sender));
+            let run = move || {
+                runtime.block_on(run_sessions(&shared, thread_index, ready_sender, all_ready))
+            };
             load.session_threads
                 .push(thread::Builder::new().name("sessions".into()).spawn(run)?);
         }
@@ -295,17 +299,22 @@ async fn prepare_database(
     })
 }
 
-/// Runs one thread's share of the sessions. Each reports to `ready_sender` once it has connected.
+/// Runs one thread's share of the sessions. Each reports to `ready_sender` once it has connected, and `all_ready`
+/// closes once all have.
 async fn run_sessions(
     shared: &Shared,
     thread_index: usize,
     ready_sender: mpsc::Sender<Result<(), Error>>,
+    all_ready: watch::Receiver<()>,
 ) -> Recording {
     let run_session = async |index| {
         let session = Session::new(shared, index);
         match session.open_first_connection().await {
             Ok(connection) => {
                 let _ = ready_sender.send(Ok(())).await;
+                if shared.options.prepares_ahead {
+                    let _ = all_ready.clone().changed().await;
+                }
                 session.run_until_stopped(connection).await
             }
             Err(failure) => {

@@ -69,6 +69,9 @@ pub struct LoadOptions {
     /// Which statements of the extended protocol to use
     #[arg(long, value_enum, default_value = "unnamed")]
     pub statements: Statements,
+    /// With `--statements named`, each session prepares all statements before the load starts
+    #[arg(long = "prepare-ahead")]
+    pub prepares_ahead: bool,
     /// Poisson arrivals per second over all databases, or `peak` for a closed loop; `application` adds as many reads
     #[arg(long, default_value = "3000")]
     pub rate: Rate,
@@ -148,6 +151,8 @@ impl LoadOptions {
             format!("--zipf is {zipf_exponent}, and must be from 0 to 10")
         } else if self.key_count == Some(0) || self.rate == Rate::PerSecond(0) {
             "--keys and --rate must be positive".to_owned()
+        } else if self.prepares_ahead && self.statements != Statements::Named {
+            "--prepare-ahead needs --statements named".to_owned()
         } else {
             return Ok(());
         };

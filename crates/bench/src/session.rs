@@ -14,6 +14,7 @@ use crate::application::THINK_TIME;
 use crate::connection::{self, Connection, RECONNECT_INTERVAL, REQUEST_TIMEOUT};
 use crate::error::Failure;
 use crate::load::{DatabaseLoad, Shared};
+use crate::tables::Table;
 use crate::workload::{Script, Step};
 use crate::{Wait, Workload};
 
@@ -124,7 +125,15 @@ impl<'a> Session<'a> {
     }
 
     pub async fn open_first_connection(&self) -> Result<Connection, Failure> {
-        let open = |config| Connection::open(config, self.shared.options.statements);
+        let options = &self.shared.options;
+        let open = |config| async move {
+            let mut connection = Connection::open(config, options.statements).await?;
+            if options.prepares_ahead {
+                let statements = Table::from_options(options).list_statements();
+                connection.prepare_statements(statements).await?;
+            }
+            Ok(connection)
+        };
         connection::retry_on_endpoints(&self.get_database().database, self.endpoint_index, open)
             .await
     }

@@ -134,6 +134,19 @@ impl Table {
         }
     }
 
+    /// Returns every statement that a load runs on these tables.
+    pub fn list_statements(self) -> Vec<String> {
+        let list_for_table = |id| {
+            let update = (self != Self::List).then(|| self.format_update(id));
+            [self.format_select(id), self.format_insert(id)]
+                .into_iter()
+                .chain(update)
+        };
+        (1..=self.get_table_count())
+            .flat_map(list_for_table)
+            .collect()
+    }
+
     /// Returns the statements that create the table of the row `id`.
     fn format_definition(self, id: u64) -> String {
         const ITEM_COLUMNS: &str = "version BIGINT NOT NULL, payload TEXT NOT NULL";

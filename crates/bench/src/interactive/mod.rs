@@ -4,6 +4,7 @@
 //! checked by invariants over the final tables instead of by the history checker. A transaction that
 //! fails with a conflict is counted and not retried. Any other error ends the run.
 
+mod orm;
 mod relay;
 mod script;
 

@@ -8,6 +8,7 @@ use tenure_checker::Isolation;
 use tokio_postgres::Row;
 use tokio_postgres::types::{ToSql, Type};
 
+use super::orm;
 use crate::connection::Connection;
 use crate::delay::Delay;
 use crate::error::Failure;
@@ -32,6 +33,8 @@ pub enum Script {
     LockedRow,
     /// Like insert, while one more session repeats it and idles for a second before each COMMIT
     Idle,
+    /// An ORM's requests to a shop: joins, prefetches and aggregates, and in half of them a purchase
+    Orm,
 }
 
 /// A session whose every statement costs a round trip.
@@ -100,6 +103,7 @@ impl Script {
                 statements.extend(create_balances("branch", scale.into()));
             }
             Self::HotRow | Self::LockedRow => statements.extend(create_balances("account", 1)),
+            Self::Orm => statements.extend(orm::list_setup_statements(scale)),
         }
         statements
     }
@@ -147,6 +151,7 @@ impl Script {
                 let sql = "UPDATE account SET balance = $1 WHERE id = 1";
                 session.query_rows(sql, &[balance + 1]).await?;
             }
+            Self::Orm => orm::run_request(session, account, scale, random).await?,
         }
         Ok(())
     }
@@ -175,6 +180,7 @@ impl Script {
                     1,
                 ),
             ],
+            Self::Orm => vec![event_count, (orm::COUNT_DISTINCT_TOTALS.into(), 1)],
             // This level allows lost updates.
             Self::HotRow if isolation == Some(Isolation::ReadCommitted) => {
                 let range = format!("{} AND {commit_count}", commit_count.min(1));
