@@ -72,12 +72,6 @@ const MAX_QUEUED_CONNECTIONS: usize = 1024;
 const MIN_WORKER_QUERY_TIME: Duration = Duration::from_millis(1);
 /// A read takes half as much CPU again on a worker, which raises the rate only behind a long queue.
 const MIN_WORKER_BATCH_LENGTH: usize = 64;
-/// This many commits arrive together only while their writer's thread is saturated.
-const MIN_EXECUTOR_COMMIT_COUNT: usize = 8;
-/// Several times the apply of the largest batch.
-const EXECUTOR_REPLY_TIMEOUT: Duration = Duration::from_millis(10);
-/// Keeps timeouts under a tenth of the time.
-const EXECUTOR_BACKOFF_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -96,8 +90,8 @@ pub struct Options {
     #[arg(long, env = "TENURE_EXECUTORS", value_name = "N")]
     pub executors: Option<u16>,
     /// A batch of fewer commits is applied on its writer's thread. Tests set 1, which costs CPU and latency
-    #[arg(long, env = "TENURE_MIN_EXECUTOR_COMMITS", value_name = "N", default_value_t = MIN_EXECUTOR_COMMIT_COUNT, hide = true)]
-    pub min_executor_commits: usize,
+    #[arg(long, env = "TENURE_MIN_EXECUTOR_COMMITS", value_name = "N", hide = true)]
+    pub min_executor_commits: Option<usize>,
     /// Prefer other nodes beyond this many awake databases [default: 8192, 2048 or 512 for each thread, by size]
     #[arg(long, value_name = "N")]
     pub max_writers: Option<NonZeroU32>,
@@ -146,11 +140,10 @@ pub fn run(options: Options) -> Result<(), Error> {
     });
     let executor_count = options.executors.unwrap_or(0);
     let (pool, executors) = WorkerPool::new(executor_count.into());
-    engine_config.executors = (executor_count > 0).then(|| ExecutorConfig {
-        pool: Box::leak(Box::new(pool)),
-        min_commit_count: options.min_executor_commits,
-        reply_timeout: EXECUTOR_REPLY_TIMEOUT,
-        backoff_time: EXECUTOR_BACKOFF_TIME,
+    let defaults = ExecutorConfig::new(Box::leak(Box::new(pool)));
+    engine_config.executors = (executor_count > 0).then_some(ExecutorConfig {
+        min_commit_count: options.min_executor_commits.unwrap_or(defaults.min_commit_count),
+        ..defaults
     });
     let feed_runtime = (tokio::runtime::Builder::new_multi_thread())
         .worker_threads(shard_count.into())

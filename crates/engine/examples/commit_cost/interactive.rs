@@ -1,20 +1,23 @@
 //! The scripts of `tenure-bench`, on one database whose sessions take turns statement by statement.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tenure_engine::{Database, DatabaseConfig, get_thread_time};
-use tenure_protocol::SessionId;
+use rustc_hash::FxHashMap;
+use rustix::time::{ClockId, clock_gettime};
+use tenure_engine::{Database, DatabaseConfig, ExecutorConfig, WorkerPool};
+use tenure_protocol::{SessionId, SqlState};
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::{Output, Reply, Request, SessionState, Step, TransactionMode};
 use tenure_sql::oid;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{CountingStorage, create_step, execute_request, send_steps};
+use crate::{CountingStorage, create_step, execute_request, send_steps, try_send_steps};
 
 const COMMIT_COUNT: u64 = 60_000;
 const ROW_COUNT: i64 = 100_000;
@@ -31,34 +34,84 @@ struct Session {
     /// Like a gateway, the session sends `BEGIN` with the next statement.
     queued_steps: Vec<Step>,
     last_row_id: Rc<Cell<i64>>,
+    /// Otherwise rows are drawn with an exponent of 0.5 instead of 1.
+    is_skewed: bool,
+    /// A conflict has ended the transaction, whose remaining steps are skipped.
+    is_aborted: bool,
+    uncommitted_write_count: u64,
+    committed_write_count: u64,
 }
 
-/// Runs the queued requests as a compute node does: in a batch, and the rest one by one.
+/// The sessions that wait for a reply.
+type Repliers = Rc<RefCell<FxHashMap<SessionId, oneshot::Sender<Reply>>>>;
+
+/// Runs the queued requests as a compute node does: the commits on an executor, a batch, and the rest one by one.
 async fn serve_requests(
     database: Database,
     mut queue: mpsc::UnboundedReceiver<QueuedRequest>,
     batch_size: usize,
 ) {
-    let mut received = Vec::new();
+    let (mut received, repliers) = (Vec::new(), Repliers::default());
     while queue.recv_many(&mut received, batch_size).await > 0 {
-        let (requests, senders): (Vec<_>, Vec<_>) = received.drain(..).unzip();
-        let completions = database.execute_batch(&requests);
-        for (((session, request), sender), completion) in
-            requests.into_iter().zip(senders).zip(completions)
-        {
-            if let Some(completion) = completion {
-                let _ = sender.send(completion.reply);
-                continue;
-            }
-            let database = database.clone();
-            let mut future = Box::pin(async move {
-                drop(sender.send(execute_request(&database, session, request).await))
+        let mut requests = Vec::with_capacity(received.len());
+        for (request, sender) in received.drain(..) {
+            repliers.borrow_mut().insert(request.0, sender);
+            requests.push(request);
+        }
+        let queued_batch = database.try_start_queued_batch(&mut requests);
+        start_requests(&database, &repliers, requests);
+        if let Some(batch) = queued_batch {
+            let (database, repliers) = (database.clone(), repliers.clone());
+            run_or_spawn(async move {
+                let outcome = batch.await;
+                for (session, completion) in outcome.completions {
+                    send_reply(&repliers, session, completion.reply);
+                }
+                start_requests(&database, &repliers, outcome.other_requests);
             });
-            if (&mut future).now_or_never().is_none() {
-                tokio::task::spawn_local(future);
-            }
         }
     }
+}
+
+fn start_requests(database: &Database, repliers: &Repliers, requests: Vec<(SessionId, Request)>) {
+    let completions = database.execute_batch(&requests);
+    for ((session, request), completion) in requests.into_iter().zip(completions) {
+        if let Some(completion) = completion {
+            send_reply(repliers, session, completion.reply);
+            continue;
+        }
+        let (database, repliers) = (database.clone(), repliers.clone());
+        run_or_spawn(async move {
+            send_reply(&repliers, session, execute_request(&database, session, request).await)
+        });
+    }
+}
+
+fn send_reply(repliers: &Repliers, session: SessionId, reply: Reply) {
+    let sender = repliers.borrow_mut().remove(&session);
+    let _ = sender.expect("the session has a request").send(reply);
+}
+
+fn run_or_spawn(future: impl Future<Output = ()> + 'static) {
+    let mut future = Box::pin(future);
+    if (&mut future).now_or_never().is_none() {
+        tokio::task::spawn_local(future);
+    }
+}
+
+fn start_executor() -> ExecutorConfig {
+    let (pool, mut executors) = WorkerPool::new(1);
+    let executor = executors.remove(0);
+    std::thread::spawn(|| {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().build_local(Default::default());
+        (runtime.expect("the runtime needs no I/O")).block_on(executor.run_jobs());
+    });
+    ExecutorConfig::new(Box::leak(Box::new(pool)))
+}
+
+fn read_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is positive")
 }
 
 fn list_setup_statements(workload: &str) -> Vec<String> {
@@ -98,6 +151,11 @@ fn list_setup_statements(workload: &str) -> Vec<String> {
 
 impl Session {
     async fn send_step(&mut self, step: Step) -> Vec<Output> {
+        if self.is_aborted {
+            (self.is_aborted, self.uncommitted_write_count) = (step != Step::Commit, 0);
+            return Vec::new();
+        }
+        let is_commit = step == Step::Commit;
         self.queued_steps.push(step);
         let steps = std::mem::take(&mut self.queued_steps);
         let execute = async |session, request| {
@@ -105,7 +163,14 @@ impl Session {
             let _ = self.queue.send(((session, request), sender));
             reply.await.expect("the server replies")
         };
-        send_steps(execute, self.index, &mut self.state, steps).await
+        let result = try_send_steps(execute, self.index, &mut self.state, steps).await;
+        if let Err(error) = &result {
+            assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE, "{error}");
+            (self.is_aborted, self.uncommitted_write_count) = (!is_commit, 0);
+        } else if self.state.transaction.is_none() {
+            self.committed_write_count += std::mem::take(&mut self.uncommitted_write_count);
+        }
+        result.unwrap_or_default()
     }
 
     fn begin_transaction(&mut self) {
@@ -169,9 +234,12 @@ impl Session {
         self.send_step(Step::Commit).await;
     }
 
-    /// Returns a table's index and a row's id, for a rank with a probability of about 1 / rank.
+    /// Returns a table's index and a row's id, for a rank from a Zipf distribution.
     fn draw_row(&mut self) -> (i64, i64) {
-        let rank = (ROW_COUNT as f64).powf(self.random.random()) as i64 - 1;
+        let rank = match self.is_skewed {
+            true => (ROW_COUNT as f64).powf(self.random.random()) as i64 - 1,
+            false => (ROW_COUNT as f64 * self.random.random::<f64>().powi(2)) as i64,
+        };
         (rank / ROWS_PER_TABLE, 1 + rank * 37 % ROWS_PER_TABLE)
     }
 
@@ -185,6 +253,7 @@ impl Session {
         let payload = format!("{:016x}--", self.random.random::<u64>()).repeat(5);
         let result_types = &[oid::INT8][..usize::from(sql.starts_with("UPDATE"))];
         let parameters = [payload.into(), id.to_string().into()];
+        self.uncommitted_write_count += 1;
         self.send_step(create_step(sql, &parameters, result_types))
             .await;
     }
@@ -244,10 +313,13 @@ impl Session {
     }
 }
 
-pub async fn measure_workload(workload: &'static str) {
+/// `name` is a script, which `, peak` or `, executor` can follow. Both have 600 sessions and less skew.
+pub async fn measure_workload(name: &'static str) {
+    let (workload, variant) = name.split_once(", ").unwrap_or((name, ""));
     let storage = Rc::new(CountingStorage::default());
     let config = DatabaseConfig {
         cache_size_bytes: 1 << 30,
+        executors: (variant == "executor").then(start_executor),
         ..DatabaseConfig::default()
     };
     let database =
@@ -263,7 +335,11 @@ pub async fn measure_workload(workload: &'static str) {
     )
     .await;
     // Most of an application's sessions are idle.
-    let session_count = if workload == "application" { 12 } else { 300 };
+    let session_count = match (workload, variant) {
+        ("application", "") => 12,
+        (_, "") => 300,
+        _ => 600,
+    };
     let (sessions, last_row_id) = (
         tokio::task::LocalSet::new(),
         Rc::new(Cell::new(ROWS_PER_TABLE)),
@@ -282,6 +358,10 @@ pub async fn measure_workload(workload: &'static str) {
             random: SmallRng::seed_from_u64(index),
             queued_steps: Vec::new(),
             last_row_id: last_row_id.clone(),
+            is_skewed: variant.is_empty(),
+            is_aborted: false,
+            uncommitted_write_count: 0,
+            committed_write_count: 0,
         };
         sessions.spawn_local(async move {
             // The sessions must not all be at the same statement.
@@ -295,15 +375,27 @@ pub async fn measure_workload(workload: &'static str) {
                     _ => session.run_application().await,
                 }
             }
+            session.committed_write_count
         })
     };
     let tasks = futures::future::try_join_all((0..session_count).map(spawn_session));
-    let start_time = get_thread_time();
-    sessions
-        .run_until(tasks)
-        .await
-        .expect("every request succeeds");
-    let time_us = (get_thread_time() - start_time).as_secs_f64() * 1e6 / COMMIT_COUNT as f64;
+    let (start, initial_cpu_time) = (Instant::now(), read_thread_cpu_time());
+    let write_counts = (sessions.run_until(tasks).await).expect("every request succeeds");
+    let rate = COMMIT_COUNT as f64 / start.elapsed().as_secs_f64();
+    let time_us = (read_thread_cpu_time() - initial_cpu_time).as_secs_f64() * 1e6 / COMMIT_COUNT as f64;
     let step_count = database.get_statistics().restart_count as f64 / COMMIT_COUNT as f64;
-    println!("{workload:<28}{time_us:>6.2} µs{step_count:>6.1} restarts");
+    if workload == "application" {
+        check_versions(&database, write_counts.iter().sum()).await;
+    }
+    println!("{name:<28}{time_us:>6.2} µs{step_count:>6.1} restarts{rate:>8.0} commits/s");
+}
+
+/// Each committed write has added 1 to the sum of all versions.
+async fn check_versions(database: &Database, write_count: u64) {
+    let sums = Vec::from_iter((0..TABLE_COUNT).map(|it| format!("(SELECT sum(version) FROM item_{it})")));
+    let sql = format!(
+        "SELECT 1 FROM pragma_integrity_check WHERE integrity_check = 'ok' AND {} = {write_count}",
+        sums.join(" + ")
+    );
+    crate::run_steps(database, vec![create_step(sql, &[], &[oid::INT4])], 1).await;
 }

@@ -4,7 +4,7 @@
 //!
 //! Requests go to the databases in rotation, so with many of them each request finds the processor's
 //! caches cold, as on a busy node. The interactive transactions run on one database, whose sessions take
-//! turns statement by statement.
+//! turns statement by statement. Their figure is all the time of the writer's thread, the sessions' own included.
 
 mod interactive;
 
@@ -34,7 +34,7 @@ const REQUEST_COUNT: usize = 200_000;
 const INSERT: &str = "INSERT INTO t(key, body) VALUES ($1, $2)";
 const UPDATE: &str = "UPDATE t SET body = $2 WHERE id = $1";
 const SELECT: &str = "SELECT body FROM t WHERE id = $1";
-const WORKLOADS: [&str; 10] = [
+const WORKLOADS: [&str; 14] = [
     "write",
     "write, indexed",
     "write, literals",
@@ -45,6 +45,10 @@ const WORKLOADS: [&str; 10] = [
     "order",
     "tpcb",
     "application",
+    "order, peak",
+    "order, executor",
+    "application, peak",
+    "application, executor",
 ];
 
 /// Discards the log. The cache holds the whole database, so nothing is fetched.
@@ -215,6 +219,15 @@ async fn send_steps(
     state: &mut SessionState,
     steps: Vec<Step>,
 ) -> Vec<Output> {
+    (try_send_steps(execute, sequence, state, steps).await).expect("the request succeeds")
+}
+
+async fn try_send_steps(
+    execute: impl AsyncFnOnce(SessionId, Request) -> Reply,
+    sequence: u64,
+    state: &mut SessionState,
+    steps: Vec<Step>,
+) -> Result<Vec<Output>, SqlError> {
     let request = Request {
         state: *state,
         timeouts: Timeouts::default(),
@@ -225,9 +238,8 @@ async fn send_steps(
         sequence,
     };
     let reply = execute(session, request).await;
-    assert_eq!(reply.error, None);
     *state = reply.state;
-    reply.outputs
+    reply.error.map_or(Ok(reply.outputs), Err)
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -240,7 +252,9 @@ async fn main() -> Result<(), std::num::ParseIntError> {
         match workload {
             _ if !selected_workloads.is_empty()
                 && !selected_workloads.contains(&workload.into()) => {}
-            "order" | "tpcb" | "application" => interactive::measure_workload(workload).await,
+            _ if ["order", "tpcb", "application"].iter().any(|it| workload.starts_with(it)) => {
+                interactive::measure_workload(workload).await
+            }
             _ => measure_workload(workload, database_count).await,
         }
     }

@@ -36,6 +36,20 @@ pub struct ExecutorConfig {
     pub backoff_time: Duration,
 }
 
+impl ExecutorConfig {
+    pub fn new(pool: &'static WorkerPool) -> Self {
+        Self {
+            pool,
+            // This many commits arrive together only while their writer's thread is saturated.
+            min_commit_count: 8,
+            // Several times the apply of the largest batch.
+            reply_timeout: Duration::from_millis(10),
+            // Keeps timeouts under a tenth of the time.
+            backoff_time: Duration::from_millis(100),
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct WorkerHandle {
     pub worker_databases: mpsc::UnboundedSender<WorkerDatabaseSpec>,
