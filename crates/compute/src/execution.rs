@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::{Execution, Timestamp, Writer};
-use tenure_engine::{Completion, Database, OutputSink};
+use tenure_engine::{Completion, Database, OutputSink, pin_in_place};
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::statement::{Output, Request, SnapshotId};
 use tenure_protocol::{Lsn, SessionId};
@@ -148,6 +148,7 @@ fn start_batch(
     engine: &Database,
     mut requests: Vec<(SessionId, Request)>,
 ) {
+    engine.prefetch_transactions(&requests);
     let queued_batch = engine.try_start_queued_batch(&mut requests);
     start_local_batch(writer, credits, engine, requests);
     let Some(queued_batch) = queued_batch else {
@@ -155,7 +156,7 @@ fn start_batch(
     };
     let (writer, credits, engine) = (Rc::clone(writer), Rc::clone(credits), engine.clone());
     // The executor has usually finished by now, so the commits still leave with this turn's append.
-    run_or_spawn(&Rc::clone(&writer), async move {
+    run_or_spawn(&Rc::clone(&writer), || async move {
         let outcome = queued_batch.await;
         report_batched_completions(&writer, outcome.completions);
         start_local_batch(&writer, &credits, &engine, outcome.other_requests);
@@ -203,10 +204,10 @@ fn start_execution(
         session,
         credit: None,
     };
-    run_or_spawn(writer, async move {
+    run_or_spawn(writer, || async move {
         let completion = if request.timeouts.statement_ms > 0 && request.state.transaction.is_some()
         {
-            Box::pin(sink.execute_with_reopen_reports(request)).await
+            pin_in_place(|| sink.execute_with_reopen_reports(request)).await
         } else {
             engine.execute(session, request, &mut sink).await
         };
@@ -227,10 +228,13 @@ fn start_execution(
     });
 }
 
-/// Runs `future` until it first waits, and only then gives it a task.
+/// Runs the future until it first waits, and only then gives it a task.
 #[inline]
-fn run_or_spawn(writer: &Rc<WriterHandle>, future: impl Future<Output = ()> + 'static) {
-    let mut running = Box::pin(future);
+fn run_or_spawn<F: Future<Output = ()> + 'static>(
+    writer: &Rc<WriterHandle>,
+    create_future: impl FnOnce() -> F,
+) {
+    let mut running = pin_in_place(create_future);
     if running
         .as_mut()
         .poll(&mut Context::from_waker(Waker::noop()))

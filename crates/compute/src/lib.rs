@@ -90,7 +90,12 @@ pub struct Options {
     #[arg(long, env = "TENURE_EXECUTORS", value_name = "N")]
     pub executors: Option<u16>,
     /// A batch of fewer commits is applied on its writer's thread. Tests set 1, which costs CPU and latency
-    #[arg(long, env = "TENURE_MIN_EXECUTOR_COMMITS", value_name = "N", hide = true)]
+    #[arg(
+        long,
+        env = "TENURE_MIN_EXECUTOR_COMMITS",
+        value_name = "N",
+        hide = true
+    )]
     pub min_executor_commits: Option<usize>,
     /// Prefer other nodes beyond this many awake databases [default: 8192, 2048 or 512 for each thread, by size]
     #[arg(long, value_name = "N")]
@@ -142,7 +147,12 @@ pub fn run(options: Options) -> Result<(), Error> {
     let (pool, executors) = WorkerPool::new(executor_count.into());
     let defaults = ExecutorConfig::new(Box::leak(Box::new(pool)));
     engine_config.executors = (executor_count > 0).then_some(ExecutorConfig {
-        min_commit_count: options.min_executor_commits.unwrap_or(defaults.min_commit_count),
+        min_commit_count: options
+            .min_executor_commits
+            .unwrap_or(defaults.min_commit_count),
+        min_request_count: options
+            .min_executor_commits
+            .unwrap_or(defaults.min_request_count),
         ..defaults
     });
     let feed_runtime = (tokio::runtime::Builder::new_multi_thread())

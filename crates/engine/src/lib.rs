@@ -66,6 +66,7 @@ pub use tenure_runtime::caching_allocator::CachingAllocator;
 pub use tenure_runtime::counting_allocator::{CountingAllocator, measure_peak_memory};
 pub use tenure_runtime::cpu_share::get_thread_time;
 pub use tenure_runtime::limits::Limits;
+pub use tenure_runtime::locality::pin_in_place;
 pub use tenure_runtime::memory::NodeMemory;
 pub use tenure_sql::SessionSignal;
 pub use tenure_sql::schema::Migration;

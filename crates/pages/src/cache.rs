@@ -22,7 +22,7 @@ use tenure_runtime::memory::{CacheShare, NodeMemory, free_memory};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::header::{HEADER_PAGE, has_schema_change};
-use crate::history::{History, PageVersion};
+use crate::history::{History, PageVersion, PreparedDeltas};
 use crate::last_written::LastWrittenLsns;
 use crate::probation::Probation;
 use crate::published::{PageDirectory, PagePublisher, SupersededPage};
@@ -352,6 +352,11 @@ impl PageCache {
     /// From now on, only the superseded versions that an open snapshot can read are kept.
     pub fn stop_following(&mut self) {
         self.history.is_following = false;
+    }
+
+    /// Spares the next [`Self::advance`] the comparison of these pages with their new versions.
+    pub(crate) fn set_prepared_deltas(&mut self, deltas: PreparedDeltas) {
+        self.history.prepared_deltas = deltas;
     }
 
     pub fn discard_history(&mut self) {

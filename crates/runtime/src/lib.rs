@@ -5,7 +5,7 @@
 //! - [`memory`] bounds their memory, with the counts of [`counting_allocator`] and the [`limits`] of each.
 //! - [`spill_file`] takes what a large transaction cannot keep in memory.
 //!
-//! Only `coroutine`, `coroutine_stack`, `writeback` and the two allocators use `unsafe`.
+//! Only `coroutine`, `coroutine_stack`, `locality`, `writeback` and the two allocators use `unsafe`.
 
 pub mod caching_allocator;
 pub mod clock;
@@ -14,6 +14,7 @@ pub mod coroutine_stack;
 pub mod counting_allocator;
 pub mod cpu_share;
 pub mod limits;
+pub mod locality;
 pub mod memory;
 pub mod run_queue;
 pub mod spill_file;

@@ -11,9 +11,9 @@ use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_gettime};
 use tenure_engine::{Database, DatabaseConfig, ExecutorConfig, WorkerPool};
-use tenure_protocol::{SessionId, SqlState};
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::{Output, Reply, Request, SessionState, Step, TransactionMode};
+use tenure_protocol::{SessionId, SqlState};
 use tenure_sql::oid;
 use tokio::sync::{mpsc, oneshot};
 
@@ -82,7 +82,11 @@ fn start_requests(database: &Database, repliers: &Repliers, requests: Vec<(Sessi
         }
         let (database, repliers) = (database.clone(), repliers.clone());
         run_or_spawn(async move {
-            send_reply(&repliers, session, execute_request(&database, session, request).await)
+            send_reply(
+                &repliers,
+                session,
+                execute_request(&database, session, request).await,
+            )
         });
     }
 }
@@ -382,7 +386,8 @@ pub async fn measure_workload(name: &'static str) {
     let (start, initial_cpu_time) = (Instant::now(), read_thread_cpu_time());
     let write_counts = (sessions.run_until(tasks).await).expect("every request succeeds");
     let rate = COMMIT_COUNT as f64 / start.elapsed().as_secs_f64();
-    let time_us = (read_thread_cpu_time() - initial_cpu_time).as_secs_f64() * 1e6 / COMMIT_COUNT as f64;
+    let time_us =
+        (read_thread_cpu_time() - initial_cpu_time).as_secs_f64() * 1e6 / COMMIT_COUNT as f64;
     let step_count = database.get_statistics().restart_count as f64 / COMMIT_COUNT as f64;
     if workload == "application" {
         check_versions(&database, write_counts.iter().sum()).await;
@@ -392,7 +397,8 @@ pub async fn measure_workload(name: &'static str) {
 
 /// Each committed write has added 1 to the sum of all versions.
 async fn check_versions(database: &Database, write_count: u64) {
-    let sums = Vec::from_iter((0..TABLE_COUNT).map(|it| format!("(SELECT sum(version) FROM item_{it})")));
+    let sums =
+        Vec::from_iter((0..TABLE_COUNT).map(|it| format!("(SELECT sum(version) FROM item_{it})")));
     let sql = format!(
         "SELECT 1 FROM pragma_integrity_check WHERE integrity_check = 'ok' AND {} = {write_count}",
         sums.join(" + ")

@@ -252,7 +252,10 @@ async fn main() -> Result<(), std::num::ParseIntError> {
         match workload {
             _ if !selected_workloads.is_empty()
                 && !selected_workloads.contains(&workload.into()) => {}
-            _ if ["order", "tpcb", "application"].iter().any(|it| workload.starts_with(it)) => {
+            _ if ["order", "tpcb", "application"]
+                .iter()
+                .any(|it| workload.starts_with(it)) =>
+            {
                 interactive::measure_workload(workload).await
             }
             _ => measure_workload(workload, database_count).await,

@@ -15,6 +15,7 @@ use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::Request;
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
+use tenure_runtime::locality::prefetch_value;
 use tenure_runtime::task::Interrupt;
 
 pub use self::deallocation::ReleasedMemory;
@@ -115,6 +116,22 @@ impl Database {
         self.preempt_migration();
         (requests.iter()).for_each(|(session, _)| self.shared.end_transit(*session));
         execute_batch(&self.shared, requests)
+    }
+
+    /// Loads the transactions of `requests` into the processor's cache. Each has waited for its client while hundreds of
+    /// others ran, and their misses now overlap.
+    pub fn prefetch_transactions(&self, requests: &[(SessionId, Request)]) {
+        let mut sessions = self.shared.sessions.borrow_mut();
+        for (session, _) in requests
+            .iter()
+            .filter(|it| it.1.state.transaction.is_some())
+        {
+            if let Some(transaction) =
+                (sessions.get_mut(session)).and_then(|it| it.get_idle_transaction())
+            {
+                prefetch_value(transaction);
+            }
+        }
     }
 
     /// Takes all of `requests` if they are many short autocommit reads, and a worker is idle. Their sessions must differ.

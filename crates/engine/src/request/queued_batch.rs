@@ -67,10 +67,12 @@ impl QueuedBatch {
         let is_worthwhile = match shared.get_locks().write_lock.get_holder() {
             Some(_) => is_queue_busy(shared),
             None => {
-                is_backlog(
-                    shared,
-                    requests.iter().filter(|it| is_commit(&it.1)).count(),
-                ) && shared.executors.find_batch_worker().is_some()
+                (shared.config.executors).is_some_and(|it| requests.len() >= it.min_request_count)
+                    && is_backlog(
+                        shared,
+                        requests.iter().filter(|it| is_commit(&it.1)).count(),
+                    )
+                    && shared.executors.find_batch_worker().is_some()
             }
         };
         if !is_worthwhile || !is_queue_open(shared) {

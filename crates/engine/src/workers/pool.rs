@@ -30,6 +30,8 @@ pub struct ExecutorConfig {
     pub pool: &'static WorkerPool,
     /// A batch of fewer commits is applied on the writer's thread. With 1, every small commit joins the queue.
     pub min_commit_count: usize,
+    /// Commits go to the queue of an idle executor only if they arrive among this many requests.
+    pub min_request_count: usize,
     /// Bounds how long a descheduled executor, or one that parses the schema, holds up all commits.
     pub reply_timeout: Duration,
     /// After a job without a result, the next batches stay on the writer's thread for this long.
@@ -40,8 +42,10 @@ impl ExecutorConfig {
     pub fn new(pool: &'static WorkerPool) -> Self {
         Self {
             pool,
-            // This many commits arrive together only while their writer's thread is saturated.
-            min_commit_count: 8,
+            // Their apply costs several times as much as the hop.
+            min_commit_count: 3,
+            // This many arrive together only while their writer's thread is saturated.
+            min_request_count: 16,
             // Several times the apply of the largest batch.
             reply_timeout: Duration::from_millis(10),
             // Keeps timeouts under a tenth of the time.

@@ -51,6 +51,7 @@ pub fn create_executor() -> (ExecutorConfig, Worker) {
     let config = ExecutorConfig {
         pool: Box::leak(Box::new(pool)),
         min_commit_count: 0,
+        min_request_count: 0,
         reply_timeout: Duration::from_secs(30),
         backoff_time: Duration::ZERO,
     };

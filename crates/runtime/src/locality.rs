@@ -1,0 +1,36 @@
+//! Avoids misses in the processor's cache on the path of each request.
+
+#![allow(unsafe_code)]
+
+use std::pin::Pin;
+
+const CACHE_LINE_SIZE: usize = 64;
+
+/// Starts to load `value` into the processor's cache, without waiting for it.
+#[inline]
+pub fn prefetch_value<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let first_line = start.map_addr(|address| address & !(CACHE_LINE_SIZE - 1));
+    let size = start.addr() % CACHE_LINE_SIZE + size_of::<T>();
+    for offset in (0..size).step_by(CACHE_LINE_SIZE) {
+        prefetch_line(first_line.wrapping_add(offset));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline]
+fn prefetch_line(address: *const i8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: Every x86-64 processor has the instruction, and it faults at no address.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_address: *const i8) {}
+
+/// Like `Box::pin(create_future())`, which copies the whole future from the stack although it is mostly uninitialized.
+#[inline]
+pub fn pin_in_place<F: Future>(create_future: impl FnOnce() -> F) -> Pin<Box<F>> {
+    let allocation = Box::new_uninit();
+    Box::into_pin(Box::write(allocation, create_future()))
+}
