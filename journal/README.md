@@ -157,6 +157,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Against the baseline and PostgreSQL 18](measurements/baseline-comparison.md)
 - [The baseline](measurements/baseline.md)
 - [What a commit costs outside the engine](measurements/commit-wakeups.md)
+- [What grows in the controllers' memory](measurements/controller-memory.md)
 - [What the fixes on the commit and handoff paths cost](measurements/correctness-costs.md)
 - [What the fixes after fdb380dc cost on the commit and handoff paths](measurements/cost-of-the-fixes.md)
 - [Measurements of earlier builds](measurements/earlier-measurements.md)
