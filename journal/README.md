@@ -94,6 +94,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Statements with literals](decisions/sql/literal-sql.md)
 - [What unmodified ORM applications need](decisions/sql/orm-applications.md)
 - [A routine's statements run nested in their caller, and any wait repeats the whole statement](decisions/sql/routines.md)
+- [A `ctid` is the rowid, and a match from outside is verified or refused](decisions/sql/row-addresses.md)
 - [Storing and changing typed definitions](decisions/sql/schema-definitions.md)
 - [The CPU of the typed pipeline](decisions/sql/sql-cpu.md)
 - [The SQL front end](decisions/sql/sql-front-end.md) (superseded)
@@ -867,6 +868,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A handoff revealed an error that a handler catches](bugs/sql-semantics/interrupt-reveals-handled-error.md)
 - [The interval `1_` was refused](bugs/sql-semantics/interval-punctuation.md)
 - [Functions and casts accepted input that PostgreSQL rejects](bugs/sql-semantics/invalid-input-accepted.md)
+- [`json_array` had SQLite's meaning](bugs/sql-semantics/json-array-has-sqlite-meaning.md)
 - [`doc ->> 'k' = 'true'` matched the number 1 in an untyped column](bugs/sql-semantics/json-number-matched-boolean.md)
 - [`now()` was the time of its first evaluation](bugs/sql-semantics/late-statement-time.md)
 - [`pg_lsn` and `xid` were unchecked text](bugs/sql-semantics/log-position-sorts-as-text.md)

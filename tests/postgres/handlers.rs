@@ -45,6 +45,7 @@ const VALID_STATEMENTS: &[&str] = &[
     "SELECT '192.168.1'::cidr",
     "SELECT '192.168.001.001'::inet",
     "CREATE TABLE words (word text COLLATE \"en-x-icu\")",
+    "INSERT INTO parent VALUES (1); ALTER TABLE parent ADD CHECK (id < 0) NOT VALID",
     "DO 'BEGIN CREATE VIEW ids AS TABLE parent; ALTER TABLE ids RENAME id TO number; END'",
 ];
 
@@ -159,6 +160,27 @@ async fn no_handler_runs_for_what_postgres_accepts() {
             .map(|sql| ("OTHERS", sql, true))
             .collect(),
     )
+    .await;
+}
+
+#[tokio::test]
+async fn no_handler_runs_for_a_date_in_the_order_of_the_session() {
+    let cases = [("DMY", "31/12/2024"), ("YMD", "24-12-31")];
+    run_jobs(cases.into_iter(), |(order, text), sessions, _| {
+        let mut run_sql =
+            |sql: &str| sessions.run_statement(&Statement::new(sql), Protocol::Simple);
+        let function = format_block("OTHERS", &format!("SELECT '{text}'::date"));
+        for step in [
+            "BEGIN",
+            &format!("SET LOCAL DateStyle = 'ISO, {order}'"),
+            &function,
+        ] {
+            assert!(matches!(run_sql(step), (Ok(_), Ok(_))), "{step}");
+        }
+        let outcomes = run_sql("SELECT run_statement()");
+        assert!(matches!(outcomes, (Ok(_), Err(_))), "{text}: {outcomes:?}");
+        assert!(matches!(run_sql("ROLLBACK"), (Ok(_), Ok(_))));
+    })
     .await;
 }
 

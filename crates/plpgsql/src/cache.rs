@@ -27,6 +27,7 @@ pub struct PreparedSql<P> {
     pub text: Rc<str>,
     pub schema_version: u64,
     pub search_path: SearchPath,
+    pub has_ascii_collation: bool,
 }
 
 pub struct CompiledProgram<P> {

@@ -217,6 +217,8 @@ pub struct ErrorFields {
 pub enum ErrorOrigin {
     /// PostgreSQL raises it for the same statement and data, or a routine has raised it.
     Program,
+    /// Like `Program` under the `DateStyle` `MDY`. Another order of the fields can make the input valid.
+    DateOrder,
     /// The program may be invalid, or may use what Tenure lacks. `WHEN OTHERS` does not catch it.
     Unknown,
     /// A refusal, a fault, or a signal that ends the attempt of a statement. No handler catches it.

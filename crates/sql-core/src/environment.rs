@@ -8,6 +8,7 @@ use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 
+use crate::functions::ExportedAddresses;
 use crate::routines::{MemoryReservation, RoutineRunner};
 use crate::types::{Type, UserType};
 use crate::value::{Row, Value};
@@ -50,9 +51,12 @@ pub trait Environment {
         None
     }
 
-    /// Returns whether every writer reads a `ctid` that has a checksum.
-    fn has_row_checksums(&self) -> Result<bool, SqlError> {
-        Ok(true)
+    /// Calls `action` with the addresses of the client's running statement.
+    fn use_exported_addresses(
+        &self,
+        action: &mut dyn FnMut(&mut ExportedAddresses) -> Result<(), SqlError>,
+    ) -> Result<(), SqlError> {
+        action(&mut ExportedAddresses::default())
     }
 
     fn get_process_id(&self) -> i32 {

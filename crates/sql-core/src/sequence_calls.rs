@@ -14,6 +14,10 @@ pub const DEFAULT_VALUE_FUNCTION: &str = "tenure_default_nextval";
 pub const SET_VALUE_FUNCTION: &str = "tenure_setval";
 /// Takes a [`SequenceTarget`], or for `lastval` nothing.
 pub const CURRENT_VALUE_FUNCTION: &str = "tenure_currval";
+/// Takes the stored name of a table and returns NULL, in place of a key that SQLite generates after the row's other values.
+pub const DEFER_ID_FUNCTION: &str = "tenure_defer_id";
+/// Takes the number of rows that an `INSERT` has computed before its first write, and returns true.
+pub const BUFFER_ROWS_FUNCTION: &str = "tenure_buffer_rows";
 
 /// The SQLite text of a statement has it if it looks up a [`SequenceTarget`] in the catalog.
 pub const TARGET_LOOKUP: &str = "tenure_catalog('sequence_target'";

@@ -14,6 +14,7 @@ use crate::generate::Naming;
 use crate::parse::{parse_data_statement, parse_expression, parse_query};
 use crate::resolve::{Binding, Resolver, RoutineScope};
 use crate::schema::{Namespace, Relation, Schema};
+use crate::tree::Statement;
 
 pub(crate) struct CompiledExpression {
     /// One operand in SQLite's dialect.
@@ -40,6 +41,10 @@ pub(crate) struct CompiledQuery {
     pub relations: Vec<Arc<Relation>>,
     /// Only for a temp view.
     pub bindings: BTreeSet<Binding>,
+    /// See [`Resolver::refusal`].
+    pub refusal: Option<SqlError>,
+    /// It has the whole row of a table with column aliases, whose fields do not follow a change of that table.
+    pub has_aliased_whole_row: bool,
 }
 
 /// Compiles a default, a constraint, a generated column or a part of an index. The columns of `table`
@@ -94,7 +99,11 @@ pub(crate) fn compile_stored_query(
     let scope = schema.table_query_scope.filter(|_| stored_in.is_none());
     resolver.nested.variables = scope.map(|it| it.variables);
     let query = resolver.resolve_result_query(&*parse_query(source)?)?;
-    let query = resolver.search_query_addresses_by_rowid(query);
+    let mut statement = Statement::Query(query.into());
+    resolver.finish_statement(&mut statement)?;
+    let Statement::Query(query) = statement else {
+        unreachable!("the checks keep the kind of their statement")
+    };
     // PostgreSQL takes the type modifiers of a new table from its plan.
     for branch_type in resolver.foldable_branch_types.iter().flatten() {
         if branch_type.get_modifier() >= 0
@@ -161,6 +170,8 @@ pub(crate) fn compile_stored_query(
             .collect(),
         domain_oids: list_domains(false),
         element_domain_oids: list_domains(true),
+        refusal: resolver.refusal,
+        has_aliased_whole_row: resolver.has_aliased_whole_row,
         relations: resolver.read_relations,
         bindings: resolver.bindings.unwrap_or_default().into_inner(),
     })

@@ -26,6 +26,8 @@ pub const ROW_SOURCE_ARGUMENT_COUNT: usize = 48;
 pub(crate) const SELECT_LIST_SOURCE: &str = "rows";
 /// Adds a last row, in which the values and the ordinality are NULL. No stored text has it.
 pub(crate) const END_ROW_OPTION: &str = "end_row";
+/// Like [`END_ROW_OPTION`], for a query whose own condition fails at that row.
+pub(crate) const CHECKED_END_ROW_OPTION: &str = "checked_end_row";
 const ESTIMATED_FUNCTION_ROW_COUNT: usize = 10;
 
 const WIDE_COLUMN_COUNT: usize = 512;
@@ -114,7 +116,7 @@ impl RowCursor {
         key: Option<(usize, &Value<'_>)>,
         environment: &dyn Environment,
     ) -> Result<Self, SqlError> {
-        let has_end_row = matches!(arguments, [Value::Text(name), ..] if name == END_ROW_OPTION);
+        let has_end_row = matches!(arguments, [Value::Text(name), ..] if [END_ROW_OPTION, CHECKED_END_ROW_OPTION].contains(&&**name));
         let arguments = &arguments[usize::from(has_end_row)..];
         let source = match arguments {
             [Value::Text(name)] if let Some(table) = find_system_table(name) => {

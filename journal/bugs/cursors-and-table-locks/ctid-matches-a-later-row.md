@@ -22,10 +22,10 @@ A `tid` has 48 bits, and a row has no stored version.
 
 | Case | Result | Test |
 | --- | --- | --- |
-| The new version has the same values, or one of 32,767 others has the same checksum | It matches | `known_issue_ctid_changes_with_an_update_that_keeps_all_values` |
-| The rowid is a `bigint` key, which leaves no bit | It matches | `known_issue_ctid_changes_in_a_table_with_a_bigint_key` |
-| `DROP COLUMN`, or `ADD COLUMN` with a default, comes between the read and the write | It matches no row, where PostgreSQL and fdb380dc find it | `known_issue_ctid_survives_a_dropped_column` |
-| Ranges of pages start at the block of `min(ctid)`, not at 0 | They miss rows, unlike on PostgreSQL and fdb380dc | `known_issue_row_is_in_the_page_that_its_ctid_names` |
+| The new version has the same values, or one of 32,767 others has the same checksum | It matches | `ctid_changes_with_an_update_that_keeps_all_values` |
+| The rowid is a `bigint` key, which leaves no bit | It matches | `ctid_changes_in_a_table_with_a_bigint_key` |
+| `DROP COLUMN`, or `ADD COLUMN` with a default, comes between the read and the write | It matches no row, where PostgreSQL and fdb380dc find it | `ctid_survives_a_dropped_column` |
+| Ranges of pages start at the block of `min(ctid)`, not at 0 | They miss rows, unlike on PostgreSQL and fdb380dc | `row_is_in_the_page_that_its_ctid_names` |
 
 The last two are new. The fix stays, because they change no row, whereas the old bug changed the wrong one.
 
@@ -35,3 +35,5 @@ The last two are new. The fix stays, because they change no row, whereas the old
 | A checksum only for the small values of a `bigint` key | Some other range of keys must then share its `tid` values, and its comparisons would be wrong |
 | The rowid in the low bits, as before | Tools divide a table into ranges of pages, which leaves about nine bits for each row. Instead, a bound whose offset is no checksum compares with the plain rowid |
 | The writer remembers which `ctid` a session has read | A guard such as `ctid::text = ...` reads it again, and a pool gives the write to another session |
+
+**Closed after 92af5969.** See [the decision](../../decisions/sql/row-addresses.md).

@@ -30,5 +30,8 @@ ordered-set aggregates, PostgreSQL's paths in `jsonb_insert`, short or padded ad
 
 **Cost.** `WHEN OTHERS` no longer catches an unknown collation, `ALTER TABLE` of another kind of relation, or a system column's name that is really missing.
 
-**Still open.** The rest, above all `CHECK ... NOT VALID` over violating rows and a date under `DateStyle` `DMY`: `known_issue_no_handler_catches_the_refusal_of_a_check_that_is_not_valid`.
+**Open in 92af5969.** The rest, above all `CHECK ... NOT VALID` over violating rows and a date under `DateStyle` `DMY`: `no_handler_catches_the_refusal_of_a_check_that_is_not_valid`.
 Each shares its error with a real mistake that handlers must catch, such as `31/12/2024` under `MDY`. No fix of those was tried.
+
+**Closed after 92af5969.** Such a check gets `0A000`. The error of a date that starts with a short number has the origin `DateOrder`, which a handler catches only under `MDY`.
+Trying all three orders would have made `31/12/2024` uncatchable under the default style too. Tests: `tests/postgres/handlers.rs`.

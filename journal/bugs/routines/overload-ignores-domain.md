@@ -12,6 +12,9 @@
 
 **Test.** `tests/postgres/cases/signature_domains.sql`.
 
-**Regression, open.** A tester (a model) compared 452 calls: 96 became right, and 8 wrong. An argument loses its domain in `EXECUTE ... USING`, in a record from `OUT` parameters and
+**Regression in 92af5969.** A tester (a model) compared 452 calls: 96 became right, and 8 wrong. An argument loses its domain in `EXECUTE ... USING`, in a record from `OUT` parameters and
 as an element of some computed arrays, and now prefers `f(float8)`. The fix stays, since the former choice was wrong more often. No repair was tried.
-`known_issue_parameter_of_dynamic_sql_chooses_an_overload_by_its_domain` shows it.
+`parameter_of_dynamic_sql_chooses_an_overload_by_its_domain` shows it.
+
+**Closed after 92af5969.** `USING` passes the domain on. A record's field, and a value in a statement with an array of a domain, need a cast if an overload takes a domain of their type.
+Test: the last case of `tests/postgres/cases/signature_domains.sql`.

@@ -10,7 +10,9 @@
 
 **Cost.** A function that relied on the parameter, and so fails in PostgreSQL, must qualify it with the function's name.
 
-**Still open.** A body in the form `RETURN ...` or `BEGIN ATOMIC` ignores a temp table that hides a permanent one: `known_issue_standard_body_binds_to_a_temp_table`.
+**Open in 92af5969.** A body in the form `RETURN ...` or `BEGIN ATOMIC` ignores a temp table that hides a permanent one: `standard_body_binds_to_a_temp_table`.
 No fix was tried. PostgreSQL drops such a function with the session, which needs a dependency of a stored routine on a temp object.
 
 **Test.** `tests/postgres/cases/routine_variables.sql`.
+
+**Closed after 92af5969.** Such a body is resolved once more with the temp objects, and refused if it reads one. Test: the last case of `tests/postgres/cases/bindings.sql`.

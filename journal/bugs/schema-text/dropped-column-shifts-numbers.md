@@ -21,4 +21,6 @@ another column. A tester of SQL (a model) found that. It is now written only fro
 **Cost.** A drop rewrites the table's stored text. Before version 6 it still renumbers.
 After 1,600 drops from one table, more than PostgreSQL allows, numbers shift again.
 
-**Still open.** `ALTER TYPE ... DROP ATTRIBUTE` renumbers, which no `RowDescription` shows. No fix was tried: `known_issue_dropped_attribute_of_a_type_keeps_its_number`.
+**Open in 92af5969.** `ALTER TYPE ... DROP ATTRIBUTE` renumbers, which no `RowDescription` shows. No fix was tried: `dropped_attribute_of_a_type_keeps_its_number`.
+
+**Closed after 92af5969.** A neighbor of a dropped attribute records its number, from cluster version 7. Refusing all but the last attribute would have left the next `ADD ATTRIBUTE` with a wrong number.

@@ -10,6 +10,8 @@
 
 **Cost.** None. An object of an earlier release lacks the clauses.
 
-**Still open.** A `tid` accepts a block number beyond 32 bits, since a `ctid` has its rowid there: `known_issue_tid_refuses_a_block_number_of_over_32_bits`.
+**Open in 92af5969.** A `tid` accepts a block number beyond 32 bits, since a `ctid` has its rowid there: `tid_refuses_a_block_number_of_over_32_bits`.
 
 **Test.** The last three cases of `tests/postgres/cases/catalog.sql`, and `tests/postgres/cases/invalid_input.sql`.
+
+**Closed after 92af5969.** A block number has 32 bits: `tid_has_a_block_number_of_32_bits`.

@@ -16,7 +16,9 @@ Subscripts and `unnest` pass on the elements' domain, as do the functions that c
 A write to such a view's column gave its trigger unchecked elements. The trigger's check of its new row now covers them, unless an `UPDATE` keeps the array.
 The first version lacked that exception, and refused the NULL of an outer join there, as an independent tester of SQL (a model) found.
 
-**Still open.** Such a result column is described with the base type's array: `known_issue_array_of_a_domain_is_described_with_its_own_type`. No fix was tried. The binary
+**Open in 92af5969.** Such a result column is described with the base type's array: `array_of_a_domain_is_described_with_its_own_type`. No fix was tried. The binary
 form of an array has its elements' OID, which the codec takes from the base type, and drivers that return a list today would return the text of an unknown type.
 
 **Test.** `tests/postgres/cases/derived_domains.sql` and `view_and_unnest_keep_the_domain_of_an_array`.
+
+**Closed after 92af5969.** From cluster version 7, the column has the domain's array type, and its binary form the domain's OID.

@@ -12,9 +12,12 @@
 
 **Failed attempt.** Testing the operand's type had no effect, because a coercion to `text` replaces it. The column or the call still has it, but a literal does not.
 
-**Still open.** A literal, a table's column and a stored definition: `known_issue_name_has_the_c_collation_outside_the_catalog`. Another translation would no longer match the indexes that earlier releases stored.
+**Open in 92af5969.** A literal, a table's column and a stored definition: `name_has_the_c_collation_outside_the_catalog`. Another translation would no longer match the indexes that earlier releases stored.
 
-A routine's parameters: `known_issue_parameter_has_the_collation_of_its_argument`. No fix was tried. A body is translated once for all calls, so it needs a second translation and a new stored form of a call.
+A routine's parameters: `parameter_has_the_collation_of_its_argument`. No fix was tried. A body is translated once for all calls, so it needs a second translation and a new stored form of a call.
 A refusal would hit each call on a `"C"` column, although nearly all of those are right.
 
 **Test.** `tests/postgres/cases/ascii_collation.sql`.
+
+**Closed after 92af5969.** An expression remembers that it was a `name`. A call adds a suffix to its routine's id if its arguments have the collation and the body can depend on that,
+and the interpreter keeps separate plans for such calls. Views and triggers are migrated. Tests: the last two cases of `tests/postgres/cases/ascii_collation.sql`.

@@ -11,9 +11,12 @@ only two different domains are refused, so that a migration can still repeat a v
 
 **Cost.** That refusal reads the definitions of all views.
 
-**Still open.** An array of a domain can replace an array of its base type, and the reverse: `known_issue_replaced_view_keeps_the_domain_of_an_array`.
+**Open in 92af5969.** An array of a domain can replace an array of its base type, and the reverse: `replaced_view_keeps_the_domain_of_an_array`.
 The first version refused that. In a comparison of 160 views with PostgreSQL, 12 arrays had lost their elements' domain beside an untyped literal, as `coalesce(array_agg(a), '{}')` does,
 so it refused valid replacements. Keeping the domain there would make `CREATE TABLE AS` refuse those arrays. An independent tester of SQL (a model) then got a false refusal for an element of one.
 So a domain and its base type also count as equal if either query has a subscript, `unnest`, `lag` or `lead`.
 
 **Test.** `tests/postgres/cases/derived_domains.sql` and `replacement_adds_the_domain_that_an_earlier_view_lacks`.
+
+**Closed after 92af5969.** An empty literal keeps the domain of an array, and NULL that of `lag`. The old query is translated again, for a domain that an earlier release did not record.
+A difference that is still in doubt gets `0A000`.

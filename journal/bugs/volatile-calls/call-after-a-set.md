@@ -14,6 +14,9 @@
 
 `DISTINCT ON` removes those rows before it chooses its own.
 
-**Still open.** Views, recursive terms and queries with a limit lack the call: `known_issue_volatile_call_follows_the_end_of_a_set_under_a_limit`. An earlier writer could not read such a view.
+**Open in 92af5969.** Views, recursive terms and queries with a limit lack the call: `volatile_call_follows_the_end_of_a_set_under_a_limit`. An earlier writer could not read such a view.
 
 **Test.** `volatile_call_follows_the_end_of_a_set` and `tests/postgres/call_order.txt`.
+
+**Closed after 92af5969.** If the tokens of the routine's body show that it can write, the query fails when it reaches the end of a set, and a view at its creation or use.
+Functions are volatile by default, so refusing each volatile call would have hit many that only compute. Test: the last case of `tests/postgres/cases/volatile_calls.sql`.

@@ -14,6 +14,8 @@ Under `CASE`, `coalesce` or a subquery they look up only the columns, since a la
 
 **Cost.** One more window function for each operand.
 
-**Still open.** With a volatile offset, and for a correlated subquery in a view, the call runs once for each row: `known_issue_lag_with_a_volatile_offset_makes_a_call_only_for_an_existing_row`. SQLite would evaluate the offset for each lookup, and a stored text cannot call `tenure_bind`. No fix of these two was tried.
+**Open in 92af5969.** With a volatile offset, and for a correlated subquery in a view, the call runs once for each row: `lag_with_a_volatile_offset_makes_a_call_only_for_an_existing_row`. SQLite would evaluate the offset for each lookup, and a stored text cannot call `tenure_bind`. No fix of these two was tried.
 
 **Test.** `tests/postgres/call_order.txt` and `lag_makes_a_conditional_call_only_for_an_existing_row`.
+
+**Closed after 92af5969.** The remaining forms are refused if the argument can write. Test: the last case of `tests/postgres/cases/volatile_calls.sql`.

@@ -57,3 +57,24 @@ SELECT upper(ascii::lower_case), upper(plain::lower_case) FROM "Éa";
 SELECT lower(relname), lower(relname::text), lower(relname COLLATE "default"), relname ILIKE 'éa', relname ~ '^\w' FROM pg_class WHERE relname = 'Éa';
 SELECT lower(table_name) FROM information_schema.tables WHERE table_name = 'Éa';
 SELECT lower(label) FROM (SELECT relname || '' AS label FROM pg_class WHERE relname = 'Éa') AS labels;
+
+-- A routine's parameters and variables have the collation of its arguments.
+CREATE TABLE words (word text COLLATE "C", plain text);
+INSERT INTO words VALUES ('é', 'é');
+CREATE FUNCTION convert_case(word text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper(word)';
+CREATE FUNCTION list_cases(word text) RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE letter text := 'ö'; r record; BEGIN
+    SELECT plain INTO r FROM words;
+    RETURN NEXT convert_case(word); RETURN NEXT upper(letter); RETURN NEXT upper(r.plain); RETURN NEXT upper('ü'); RETURN NEXT word ~ '\w'; END $$;
+SELECT convert_case('é' COLLATE "C"), convert_case('é'), convert_case(word), convert_case(plain), convert_case('é'::name) FROM words;
+SELECT list_cases(word), list_cases(plain) FROM words;
+CREATE VIEW converted AS SELECT convert_case(word) FROM words;
+TABLE converted;
+ALTER TABLE words ADD capital text GENERATED ALWAYS AS (convert_case(word)) STORED;
+TABLE words;
+ALTER TABLE words DROP capital;
+
+-- The type name has the collation.
+CREATE TABLE words (word name CHECK (upper(word) <> 'Ö'));
+INSERT INTO words VALUES ('é'), ('ö');
+CREATE VIEW converted AS SELECT upper('é'::name) AS result;
+SELECT upper(word), result, upper('é'::name), upper(word::text), word ILIKE 'É' FROM words, converted;

@@ -61,3 +61,11 @@ CREATE OR REPLACE FUNCTION get_cost(int) RETURNS int LANGUAGE sql IMMUTABLE AS '
 CREATE OR REPLACE FUNCTION get_rate(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT CASE WHEN $1 < 100 THEN 3 ELSE 1 END';
 UPDATE trips SET note = 'paid' RETURNING *;
 DROP TABLE trips;
+
+-- A body without quotes does not read a permanent table that a temp table hides.
+CREATE TABLE items AS SELECT 1 AS id;
+CREATE TEMP TABLE items (id int);
+CREATE FUNCTION count_permanent_items() RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM public.items, generate_series(1, 2), pg_namespace WHERE nspname = 'public');
+SELECT count_permanent_items();
+-- refused
+CREATE FUNCTION count_items() RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM items);

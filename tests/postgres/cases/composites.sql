@@ -101,3 +101,10 @@ SELECT id, ROW((p).*) IN ((1, 'x'), (2, 'y')), to_json(ROW((p).*)), (t.*) IS NOT
 SELECT v.* FROM t, LATERAL (VALUES ((t.p).*, 1), ((t.p).*, 2)) v;
 INSERT INTO u VALUES (('(7,y)'::pair).*) RETURNING *;
 SELECT ROW((id).*) FROM t;
+
+-- A dropped attribute keeps its number.
+CREATE TYPE tuple AS (a int, b int, c int, d int);
+ALTER TYPE tuple DROP ATTRIBUTE b, DROP ATTRIBUTE a, DROP ATTRIBUTE d, ADD ATTRIBUTE e text, ADD ATTRIBUTE f int;
+ALTER TYPE tuple DROP ATTRIBUTE f;
+SELECT attnum, attname::text, attisdropped FROM pg_attribute WHERE attrelid = 'tuple'::regclass ORDER BY attnum;
+SELECT (ROW(1, 'x')::tuple).*;

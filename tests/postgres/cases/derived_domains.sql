@@ -83,3 +83,14 @@ CREATE OR REPLACE VIEW numbers AS SELECT max(a) AS n FROM items;
 CREATE VIEW lists AS SELECT array_agg(a) AS list FROM items;
 CREATE OR REPLACE VIEW lists AS SELECT array_agg(w) AS list FROM items;
 CREATE OR REPLACE VIEW lists AS SELECT coalesce(array_agg(a), '{}') AS list FROM items;
+
+-- A replacement keeps the domain of an array's elements.
+CREATE DOMAIN amount AS int;
+CREATE VIEW lists AS SELECT ARRAY[1::amount] AS list;
+CREATE VIEW plain_lists AS SELECT ARRAY[1] AS list;
+CREATE OR REPLACE VIEW lists AS SELECT coalesce(array_agg(2::amount), '{}') AS list;
+-- may be refused
+CREATE OR REPLACE VIEW lists AS SELECT ARRAY[1] AS list;
+-- may be refused
+CREATE OR REPLACE VIEW plain_lists AS SELECT ARRAY[1::amount] AS list;
+SELECT list::text, pg_typeof(list)::text FROM lists;

@@ -77,3 +77,52 @@ INSERT INTO orders (amount) VALUES (5), (6) ON CONFLICT (id) DO UPDATE SET amoun
 INSERT INTO orders (id, amount) VALUES (DEFAULT, 5), (1, 6) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount RETURNING *;
 INSERT INTO orders (id, amount) VALUES (1, 5), (1, 6), (DEFAULT, 7) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount;
 INSERT INTO orders (id, amount) VALUES (100, 5), (100, 6), (DEFAULT, 7) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount;
+
+-- currval in an INSERT of several rows has the value of its own row, or is refused.
+CREATE SEQUENCE ids;
+CREATE FUNCTION get_id() RETURNS bigint LANGUAGE sql AS $$ SELECT currval('ids') $$;
+CREATE TABLE orders (id int DEFAULT nextval('ids') PRIMARY KEY, code int DEFAULT get_id(), amount int);
+INSERT INTO orders (amount) VALUES (1) ON CONFLICT (id) DO UPDATE SET amount = 0 RETURNING id, code;
+INSERT INTO orders (amount) VALUES (1), (2) RETURNING id, code;
+INSERT INTO orders (amount) VALUES (1), (2) ON CONFLICT DO NOTHING RETURNING id, code;
+CREATE FUNCTION double_number(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END';
+INSERT INTO orders (code, amount) VALUES (0, 1), (0, 2) ON CONFLICT (id) DO UPDATE SET amount = 0 RETURNING id, double_number(id);
+INSERT INTO orders SELECT nextval('ids'), currval('ids'), 0 FROM orders WHERE id < 3 RETURNING *;
+CREATE TABLE log (id bigint);
+CREATE FUNCTION log_id() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES (currval('ids')); RETURN NULL; END $$;
+CREATE TRIGGER log_id AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION log_id();
+INSERT INTO orders (code, amount) VALUES (0, 1), (0, 2) ON CONFLICT (id) DO UPDATE SET amount = 0;
+-- refused
+INSERT INTO orders (amount) VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET amount = 0 RETURNING id, code;
+-- refused
+INSERT INTO orders (id, amount) SELECT nextval('ids'), amount FROM orders;
+-- refused
+INSERT INTO orders (id, code) SELECT nextval('ids'), amount FROM orders RETURNING lastval();
+
+-- A call after DEFAULT for a serial key is refused only if it reads that key's sequence.
+CREATE TABLE nodes (id serial PRIMARY KEY, root_id int);
+CREATE TABLE log (id serial PRIMARY KEY);
+CREATE FUNCTION get_id() RETURNS bigint LANGUAGE sql AS $$ SELECT currval('nodes_id_seq') $$;
+CREATE FUNCTION add_entry() RETURNS bigint LANGUAGE sql AS 'INSERT INTO log DEFAULT VALUES; SELECT lastval()';
+INSERT INTO nodes VALUES (DEFAULT, get_id()) RETURNING *;
+INSERT INTO nodes VALUES (DEFAULT, add_entry()), (DEFAULT, currval('log_id_seq')) RETURNING *, get_id();
+INSERT INTO nodes VALUES (DEFAULT, 0), (100, get_id()) RETURNING *;
+INSERT INTO nodes (root_id) VALUES (get_id()), (get_id()) RETURNING *;
+INSERT INTO nodes (root_id) SELECT get_id() FROM generate_series(1, 2) RETURNING *;
+-- refused
+INSERT INTO nodes VALUES (DEFAULT, get_id()), (DEFAULT, get_id()) RETURNING *;
+-- refused
+INSERT INTO nodes VALUES (DEFAULT, NULL), (DEFAULT, currval('nodes_id_seq') - 1) RETURNING *;
+
+-- A default after a serial key reads the id of its own row.
+CREATE TABLE nodes (id serial PRIMARY KEY, root_id int, n int UNIQUE);
+CREATE FUNCTION get_id() RETURNS bigint LANGUAGE sql AS $$ SELECT currval('nodes_id_seq') $$;
+ALTER TABLE nodes ALTER root_id SET DEFAULT get_id();
+INSERT INTO nodes (n) VALUES (1) RETURNING *;
+INSERT INTO nodes (n) VALUES (2), (3) RETURNING *;
+INSERT INTO nodes (n) VALUES (6), (7) ON CONFLICT (n) DO UPDATE SET root_id = 0 RETURNING *;
+INSERT INTO nodes (n) SELECT n + 10 FROM nodes ORDER BY n RETURNING *;
+-- refused
+INSERT INTO nodes VALUES (DEFAULT, DEFAULT, 30), (DEFAULT, DEFAULT, 31) RETURNING *;
+-- refused
+INSERT INTO nodes (id, n) VALUES (DEFAULT, 4), (DEFAULT, 5) RETURNING *;

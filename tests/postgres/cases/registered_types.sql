@@ -46,7 +46,9 @@ INSERT INTO t VALUES (2, 'b', 0), (9, 'a', 0), (3, 'c', 0) ON CONFLICT (name) DO
 INSERT INTO log VALUES (1), (1), (2), (2), (3);
 DELETE FROM log WHERE ctid IN (SELECT ctid FROM log WHERE n = 1 LIMIT 1);
 DELETE FROM log a USING log b WHERE a.n = b.n AND a.ctid > b.ctid;
-SELECT count(*) FROM log WHERE ctid = ANY (ARRAY(SELECT min(ctid) FROM log GROUP BY n)) AND ctid::text::tid = ctid;
+SELECT count(*) FROM log WHERE ctid = ANY (ARRAY(SELECT min(ctid) FROM log GROUP BY n));
+-- refused
+SELECT count(*) FROM log WHERE ctid::text::tid = ctid;
 
 -- Rarer spellings and functions.
 CREATE TABLE t (id int NOT NULL, a _int4, b _text, i interval(6), j interval day to second);

@@ -81,3 +81,20 @@ CREATE FUNCTION describe(float8, text) RETURNS text LANGUAGE sql AS $$ SELECT 'f
 SELECT describe(size, 'a'::text), describe(size, 'a'), describe(size, address) FROM users;
 CREATE FUNCTION pass_on(size positive) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN describe(size) || describe($1); END';
 SELECT pass_on(1);
+
+-- A parameter of dynamic SQL chooses an overload by its domain. A value that may have lost its domain needs a cast.
+CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+CREATE FUNCTION get_kind(positive) RETURNS text LANGUAGE sql RETURN 'domain';
+CREATE FUNCTION get_kind(float8) RETURNS text LANGUAGE sql RETURN 'float';
+CREATE FUNCTION get_pair(OUT a positive, OUT b int) LANGUAGE sql AS 'SELECT 1::positive, 2';
+CREATE FUNCTION list_kinds() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE n positive := 1; BEGIN
+    RETURN QUERY EXECUTE 'VALUES (get_kind($1)), (get_kind($2)), (get_kind($3))' USING n, n + 1, 2::positive; END $$;
+CREATE FUNCTION get_field_kind(is_cast boolean) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r record := get_pair(); BEGIN
+    IF is_cast THEN RETURN get_kind(r.a::positive); END IF; RETURN get_kind(r.a); END $$;
+SELECT list_kinds();
+SELECT get_field_kind(true);
+SELECT get_kind((coalesce(array_agg(1::positive), '{}'))[1]), get_kind((array_remove(ARRAY[1::positive], NULL))[1]);
+-- refused
+SELECT get_field_kind(false);
+-- refused
+SELECT get_kind((array_append(ARRAY[1::positive], '2'))[1]);

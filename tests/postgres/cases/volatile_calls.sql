@@ -381,3 +381,32 @@ CREATE VIEW drawn AS SELECT count(*) NOT IN (0, 200) AS varies FROM generate_ser
 -- refused
 SELECT count(*) NOT IN (0, 200) FROM generate_series(1, 200) n WHERE n / n > ANY (draw());
 SELECT count(*) NOT IN (0, 200) FROM generate_series(1, 200) n WHERE n / n = ANY (string_to_array(round(random())::text, ',')::int[]);
+
+-- A call whose number or order would differ is refused if that can show.
+CREATE TABLE t (n bigint);
+CREATE SEQUENCE s;
+CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END';
+CREATE FUNCTION is_odd(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN n % 2 = 1; END';
+CREATE FUNCTION add_row(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO t VALUES (n); SELECT n';
+INSERT INTO t SELECT row_number() OVER () FROM generate_series(1, 4) s WHERE is_odd(s);
+SELECT count_rows() + row_number() OVER () FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 9;
+INSERT INTO t SELECT count_rows() + row_number() OVER (ORDER BY -s) FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 3;
+SELECT nextval('s'), generate_series(1, 5) LIMIT 5;
+SELECT count_rows(), generate_series(1, 2) FROM generate_series(1, 2) n LIMIT 3;
+SELECT lag(count_rows(), ceil(random() / 2 + 0.1)::int) OVER (ORDER BY n) FROM generate_series(1, 3) n;
+CREATE VIEW counts AS SELECT count_rows(), generate_series(1, 2);
+TABLE counts;
+-- refused
+INSERT INTO t SELECT count_rows() + row_number() OVER () FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 8;
+-- refused
+SELECT add_row(row_number() OVER ()::int) FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 8;
+-- refused
+SELECT lag(nextval('s'), ceil(random() / 2 + 0.1)::int) OVER (ORDER BY n) FROM generate_series(1, 3) n;
+-- refused
+SELECT add_row(n), generate_series(1, 2) FROM generate_series(1, 2) n LIMIT 3;
+-- refused
+WITH RECURSIVE r (a, b) AS (SELECT 1, 1 UNION ALL SELECT add_row(a + 1), generate_series(1, 2) FROM r WHERE a < 2) TABLE r;
+-- refused
+CREATE VIEW added AS SELECT add_row(1), generate_series(1, 2);
+-- refused
+CREATE VIEW lagged AS SELECT lag(coalesce((SELECT add_row(n)), 0)) OVER (ORDER BY n) FROM generate_series(1, 3) n;

@@ -86,3 +86,24 @@ SELECT a, ROW(p.*) IN ((1, 'x'), NULL), (a, b) IN (NULL, (1, 'x')), (a, b) NOT I
 SELECT a, ROW(s.*) IN (s, NULL), ROW(s.*) IN (ROW(1), NULL) FROM singles s ORDER BY 1;
 -- refused
 SELECT (p.*) AS pair FROM pairs p;
+
+-- The whole row of a table with column aliases cannot follow a change of that table.
+CREATE TABLE items AS SELECT 1 AS x;
+CREATE VIEW numbers AS SELECT c, row_to_json(s)::text FROM items AS i(c), (SELECT 2) AS s(d);
+TABLE numbers;
+CREATE VIEW documents AS SELECT row_to_json(i)::text FROM items AS i(c);
+CREATE VIEW texts AS SELECT i::text FROM items AS i(c);
+TABLE documents;
+BEGIN;
+-- refused
+ALTER TABLE items RENAME x TO z;
+ROLLBACK;
+ALTER TABLE items ADD y int;
+-- refused
+TABLE documents;
+-- refused
+TABLE texts;
+TABLE numbers;
+SET search_path = pg_catalog, public;
+-- refused
+CREATE VIEW public.other_documents AS SELECT row_to_json(i)::text FROM items AS i(c);

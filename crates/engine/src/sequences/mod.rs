@@ -16,6 +16,7 @@
 mod changes;
 mod counter;
 mod counters;
+mod read_order;
 mod redefinition;
 mod rowids;
 mod state;

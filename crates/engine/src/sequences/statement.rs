@@ -4,11 +4,12 @@ use std::cell::Cell;
 use std::rc::Weak;
 
 use serde::{Deserialize, Serialize};
-use tenure_protocol::{Lsn, SessionId};
+use tenure_protocol::{Lsn, SessionId, SqlError};
 use tenure_sql::schema::Namespace;
 use tenure_transaction::LockPosition;
 
 use super::counter::Counter;
+use super::read_order::ReadOrder;
 use super::redefinition::StoredTables;
 use super::rowids::find_free_rowid;
 use super::state::{CurrentValues, SequenceId, Sequences};
@@ -41,8 +42,6 @@ pub struct SuspendedValues {
     has_value_under_lock: bool,
 }
 
-type EarlyRead = Option<(Namespace, String)>;
-
 pub struct StatementSequences {
     pub session: SessionId,
     /// The snapshot LSN of the running attempt.
@@ -53,8 +52,7 @@ pub struct StatementSequences {
     pub recorded_tables: Weak<Cell<Vec<(Namespace, StoredTables)>>>,
     /// A value that it has taken or assigned may be above the logged mark.
     pub has_unlogged_value: bool,
-    /// The attempt has taken a value after `currval` or `lastval` returned one of an earlier statement.
-    pub has_outdated_read: bool,
+    pub read_order: ReadOrder,
     /// The position of the session's locks when the attempt last took a new value.
     pub lock_position: Option<LockPosition>,
     /// An undone attempt has taken a value after a lock, which may be meant to order the values.
@@ -63,8 +61,6 @@ pub struct StatementSequences {
     pub has_lost_locks: bool,
     /// The counter whose pending replacement has stopped the attempt.
     pub awaited_counter: Option<String>,
-    /// The tables of the `currval` calls that returned such a value, or `None` for `lastval`.
-    early_reads: Vec<EarlyRead>,
     uses: Vec<SequenceUse>,
     last_sequence: Option<SequenceId>,
 }
@@ -96,12 +92,11 @@ impl StatementSequences {
             redefined_namespaces: &[],
             recorded_tables: Weak::new(),
             has_unlogged_value: false,
-            has_outdated_read: false,
+            read_order: ReadOrder::default(),
             lock_position: None,
             has_value_under_lock: false,
             has_lost_locks: false,
             awaited_counter: None,
-            early_reads: Vec::new(),
             uses: Vec::new(),
             last_sequence: None,
         }
@@ -167,26 +162,17 @@ impl StatementSequences {
         sequence_use.current_value = Some(value);
         self.last_sequence = Some(sequence_use.id);
         self.lock_position = lock_position;
-        self.has_outdated_read |= self.has_early_read(None) || self.has_early_read(Some(row));
+        self.read_order.record_value(row.table);
         self.has_unlogged_value |= row.namespace == Namespace::Main && !counter.is_logged();
         Some(value)
     }
 
-    fn has_early_read(&self, row: Option<SequenceRow<'_>>) -> bool {
-        let mut reads = self
-            .early_reads
-            .iter()
-            .map(|it| it.as_ref().map(|(namespace, table)| (*namespace, &**table)));
-        reads.any(|read| read == row.map(|it| (it.namespace, it.table)))
-    }
-
-    /// Lets a nested statement have early reads of its own.
-    pub fn replace_early_reads(&mut self, reads: Vec<EarlyRead>) -> Vec<EarlyRead> {
-        std::mem::replace(&mut self.early_reads, reads)
-    }
-
-    /// Records a call of `currval` for `row`, or else of `lastval`.
-    pub fn record_read(&mut self, sequences: &mut Sequences, row: Option<SequenceRow<'_>>) {
+    /// Precedes a call of `currval` for `row`, or else of `lastval`.
+    pub fn check_read(
+        &mut self,
+        sequences: &mut Sequences,
+        row: Option<SequenceRow<'_>>,
+    ) -> Result<(), SqlError> {
         let has_own_value = row.map_or(self.last_sequence.is_some(), |row| {
             let (changes, counters) = sequences.get_changes(self.session, row.namespace);
             let id = row.get_id(&changes.load_counter(counters, row.table, row.stored_value));
@@ -194,10 +180,7 @@ impl StatementSequences {
                 .iter()
                 .any(|it| it.id == id && it.current_value.is_some())
         });
-        if !has_own_value && !self.has_early_read(row) {
-            self.early_reads
-                .push(row.map(|it| (it.namespace, it.table.to_owned())));
-        }
+        (self.read_order).check_read(row.map(|it| it.table), !has_own_value)
     }
 
     pub fn has_counter(&self, sequences: &mut Sequences, row: SequenceRow<'_>) -> bool {
@@ -298,8 +281,7 @@ impl StatementSequences {
     }
 
     pub fn undo_attempt(&mut self) {
-        self.has_outdated_read = false;
-        self.early_reads.clear();
+        self.read_order = ReadOrder::default();
         self.last_sequence = None;
         for sequence_use in &mut self.uses {
             sequence_use.usage.undo_attempt();

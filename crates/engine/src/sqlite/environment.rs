@@ -20,6 +20,7 @@ use tenure_runtime::coroutine::{
 use tenure_runtime::limits::create_limit_error;
 use tenure_runtime::memory::{MIN_RESERVED_SIZE, Reservation};
 use tenure_runtime::task::create_stop_error;
+use tenure_sql::functions::ExportedAddresses;
 use tenure_sql::routines::{MemoryReservation, RoutineRunner};
 use tenure_sql::schema::{Namespace, Row, SchemaSource, load_user_type};
 use tenure_sql::{
@@ -105,14 +106,19 @@ impl Environment for SystemEnvironment {
         with_current_task(|task| task.environment.settings.borrow().clone()).unwrap_or_default()
     }
 
-    fn has_row_checksums(&self) -> Result<bool, SqlError> {
-        let is_enabled =
-            find_storage()?.is_none_or(|it| it.get_cluster_version() >= ClusterVersion(6));
-        let get_first_result = |task: &Task| {
-            let request_result = *(task.environment.has_row_checksums).get_or_init(|| is_enabled);
-            *(task.environment.inputs.borrow_mut().has_row_checksums).get_or_insert(request_result)
-        };
-        Ok(with_current_task(get_first_result).unwrap_or(is_enabled))
+    fn use_exported_addresses(
+        &self,
+        action: &mut dyn FnMut(&mut ExportedAddresses) -> Result<(), SqlError>,
+    ) -> Result<(), SqlError> {
+        with_current_task(|task| {
+            // `action` can suspend the task while it reserves memory.
+            let record = &task.environment.nested;
+            let mut addresses = std::mem::take(&mut record.borrow_mut().exported_addresses);
+            let result = action(&mut addresses);
+            record.borrow_mut().exported_addresses = addresses;
+            result
+        })
+        .unwrap_or_else(|| action(&mut ExportedAddresses::default()))
     }
 
     fn record_setting_read(&self) {

@@ -1,4 +1,5 @@
-//! Notices when FTS5 stores an option, which it then also keeps in the connection.
+//! Notices the write of a row whose `ctid` a routine has, and when FTS5 stores an option, which it then also keeps in
+//! the connection.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
@@ -18,18 +19,23 @@ unsafe extern "C" fn handle_row_write(
     _: *mut c_void,
     _: *mut ffi::sqlite3,
     _operation: c_int,
-    _schema: *const c_char,
+    schema: *const c_char,
     table: *const c_char,
-    _old_rowid: i64,
+    old_rowid: i64,
     new_rowid: i64,
 ) {
-    // The table of options has no rowids.
-    // SAFETY: SQLite passes a C string.
-    if new_rowid == 0
-        && unsafe { CStr::from_ptr(table) }
-            .to_bytes()
-            .ends_with(b"_config")
-    {
-        with_current_task(|task| task.environment.has_changed_table_option.set(true));
-    }
+    // SAFETY: SQLite passes C strings.
+    let read_name = |name| unsafe { CStr::from_ptr(name) };
+    with_current_task(|task| {
+        // The table of options has no rowids.
+        if new_rowid == 0 && read_name(table).to_bytes().ends_with(b"_config") {
+            task.environment.has_changed_table_option.set(true);
+        }
+        let addresses = &mut task.environment.nested.borrow_mut().exported_addresses;
+        if !addresses.is_empty() {
+            let [schema, table] = [schema, table].map(|it| read_name(it).to_string_lossy());
+            addresses.record_write(&schema, &table, old_rowid);
+            addresses.record_write(&schema, &table, new_rowid);
+        }
+    });
 }

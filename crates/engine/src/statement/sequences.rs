@@ -77,21 +77,10 @@ pub fn find_sequence_restart(scope: &TransactionScope<'_>, error: &SqlError) -> 
     is_stale.then_some(Restart::Stale)
 }
 
-/// SQLite can compute all rows of a write before the first row's id, and PostgreSQL computes one row at a time.
+/// Follows the last row of a write. Fails if it has read a value that PostgreSQL would have replaced by then.
 pub fn check_read_order(task: &Task) -> Result<(), SqlError> {
-    if !task
-        .environment
-        .sequences
-        .borrow()
-        .as_ref()
-        .is_some_and(|it| it.has_outdated_read)
-    {
-        return Ok(());
-    }
-    let message =
-        "currval or lastval in a row that also takes a value from that sequence is not supported";
-    Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-        .with_hint("Call nextval in an earlier statement, and insert currval as the id."))
+    (task.environment.sequences.borrow_mut().as_mut())
+        .map_or(Ok(()), |it| it.read_order.finish_rows())
 }
 
 type RecordedTables = Rc<Cell<Vec<(Namespace, StoredTables)>>>;

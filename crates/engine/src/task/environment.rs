@@ -1,6 +1,6 @@
 //! The variables that SQL functions and SQLite's callbacks read and write.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::rc::Weak;
 use std::sync::Arc;
 
@@ -49,8 +49,6 @@ pub struct StatementEnvironment {
     pub channel_actions: RefCell<Option<ChannelActions>>,
     /// The transaction's `PRAGMA defer_foreign_keys`, for a statement that reads it.
     pub defers_foreign_keys: Cell<bool>,
-    /// The form of the request's first `ctid`, which its later ones keep although the cluster version rises.
-    pub has_row_checksums: OnceCell<bool>,
     /// FTS5 has stored an option. It keeps that in the connection even after a rollback.
     pub has_changed_table_option: Cell<bool>,
 }

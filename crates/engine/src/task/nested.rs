@@ -3,6 +3,7 @@
 use tenure_protocol::statement::{NoticeLevel, Output};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::AdvisoryCall;
+use tenure_sql::functions::ExportedAddresses;
 use tenure_sql::routines::create_unsupported_error;
 use tenure_transaction::TreeId;
 
@@ -39,6 +40,7 @@ pub struct NestedRecord {
     pub skips_oids_first: bool,
     /// The current attempt has called `pg_sleep`, or has waited in a loop on the clock.
     pub has_slept: bool,
+    pub exported_addresses: ExportedAddresses,
 }
 
 impl NestedRecord {

@@ -81,9 +81,6 @@ pub struct StepInputs {
     /// A portal that needs them postpones a handoff.
     #[serde(skip)]
     pub external_reads: ExternalReads,
-    /// The form of the step's first `ctid`, which a portal keeps in later requests.
-    #[serde(skip)]
-    pub has_row_checksums: Option<bool>,
     random_seed: Option<[u8; 32]>,
     /// A named algorithm, which gives the same values in every build.
     #[serde(skip)]

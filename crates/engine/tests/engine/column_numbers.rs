@@ -60,8 +60,7 @@ async fn no_column_gets_the_number_of_a_dropped_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <1>")]
-async fn known_issue_dropped_attribute_of_a_type_keeps_its_number() {
+async fn dropped_attribute_of_a_type_keeps_its_number() {
     let setup = "CREATE TYPE pair AS (a int, b int);; ALTER TYPE pair DROP ATTRIBUTE a";
     let select =
         "SELECT attnum FROM pg_attribute WHERE attrelid = 'pair'::regclass AND attname = 'b'";

@@ -80,3 +80,21 @@ async fn default_cannot_use_a_sequence_that_ends_with_the_session() {
     ];
     assert_outcomes("SELECT 1", &cases).await;
 }
+
+#[tokio::test]
+async fn array_of_a_domain_is_described_with_its_own_type() {
+    let [mut client] = Fixture::create("CREATE DOMAIN amount AS int")
+        .await
+        .connect();
+    let expected = client
+        .query_outcome("SELECT typarray FROM pg_type WHERE typname = 'amount'")
+        .await;
+    let step = create_describe_step("SELECT ARRAY[1::amount]");
+    let reply = client.send_steps(vec![step]).await.reply;
+    let Some(tenure_protocol::statement::Output::Description(description)) = reply.outputs.first()
+    else {
+        panic!("{reply:?}");
+    };
+    let actual = description.columns[0].type_oid.0.to_string();
+    assert_eq!(actual, expected);
+}

@@ -41,6 +41,7 @@ mod interleaving;
 mod interruption_points;
 mod interrupts;
 mod isolation;
+mod json_constructors;
 mod key_actions;
 mod known_issues;
 mod large_moves;

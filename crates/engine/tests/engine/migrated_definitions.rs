@@ -115,11 +115,40 @@ async fn known_issue_earlier_generated_column_follows_the_c_collation() {
 
 #[tokio::test]
 async fn replacement_adds_the_domain_that_an_earlier_view_lacks() {
-    let definitions = "CREATE DOMAIN amount AS int;; CREATE VIEW earlier AS SELECT 1 AS n";
-    let [mut client] = create_earlier_definitions(definitions).await.connect();
+    let query = "AS SELECT 1::amount AS n";
+    let fixture = create_earlier_definitions(&format!(
+        "CREATE DOMAIN amount AS int;; CREATE VIEW earlier {query}"
+    ))
+    .await;
+    let edit = r#"PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'domain', 'ignored') WHERE name = 'earlier'"#;
+    let [mut client] = open_file(&edit_file(&fixture.storage.build_file(), edit)).connect();
+    let select_type = "SELECT pg_typeof(n) FROM earlier";
+    assert_eq!(client.query(select_type).await, ["integer"]);
     client.query("CREATE VIEW later AS TABLE earlier").await;
-    for name in ["later", "earlier"] {
-        let sql = format!("CREATE OR REPLACE VIEW {name} AS SELECT 1::amount AS n");
-        assert_eq!(client.query_outcome(&sql).await, "ok");
+    let sql = format!("CREATE OR REPLACE VIEW later {query}");
+    assert_eq!(client.query_outcome(&sql).await, "0A000");
+    for sql in [
+        format!("earlier {query}"),
+        "later AS TABLE earlier".to_owned(),
+    ] {
+        assert_eq!(
+            client
+                .query_outcome(&format!("CREATE OR REPLACE VIEW {sql}"))
+                .await,
+            "ok"
+        );
     }
+    assert_eq!(client.query(select_type).await, ["amount"]);
+}
+
+#[tokio::test]
+async fn view_is_refused_once_its_call_beside_a_set_can_write() {
+    let setup = "CREATE TABLE log (n int);; CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1';;
+        CREATE VIEW numbers AS SELECT get_one(), generate_series(1, 2)";
+    let change = "CREATE OR REPLACE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES (1); SELECT 1'";
+    let [mut client] = Fixture::create(setup).await.connect();
+    assert_eq!(client.query_outcome("TABLE numbers").await, "1|1,1|2");
+    client.query(change).await;
+    let error = client.try_query("TABLE numbers").await.unwrap_err();
+    assert!(error.message.contains("set-returning"), "{error}");
 }

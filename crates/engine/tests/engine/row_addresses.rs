@@ -1,20 +1,17 @@
-//! `ctid`, which names a version of a row. The expected outcomes are PostgreSQL's.
-
-use std::time::Duration;
-
-use tenure_protocol::ClusterVersion;
+//! `ctid`, which in PostgreSQL names a version of a row. Each outcome is PostgreSQL's, or a refusal.
 
 use crate::support::*;
 
-const KEYS: [&str; 4] = [
+const KEYS: [&str; 5] = [
     "int",
     "int PRIMARY KEY",
+    "bigint PRIMARY KEY",
     "serial PRIMARY KEY",
     "numeric PRIMARY KEY",
 ];
 
 /// Each is true for the rows of `job` whose `ctid` is in `saved`.
-const GUARDS: [&str; 13] = [
+const GUARDS: [&str; 17] = [
     "ctid IN (SELECT value::tid FROM saved)",
     "ctid IN (SELECT value::tid FROM saved ORDER BY random() LIMIT 9)",
     "ctid::text IN (SELECT value FROM saved)",
@@ -25,7 +22,11 @@ const GUARDS: [&str; 13] = [
     "ctid IN (SELECT a FROM json_to_recordset((SELECT json_agg(json_build_object('a', value)) FROM saved)) AS r (a tid))",
     "is_saved(ctid::text)",
     "ctid IN (SELECT ctid FROM job WHERE ctid IN (SELECT value::tid FROM saved) LIMIT 9)",
-    "ctid = (SELECT value::tid FROM saved WHERE value LIKE '(' || id || ',%' LIMIT 1)",
+    "ctid = (SELECT min(value::tid) FROM saved LIMIT 1)",
+    "ctid IN ('(0,1)', '(0,2)', '(0,3)')",
+    "ctid IS NOT DISTINCT FROM '(0,1)'",
+    "id IN (SELECT id FROM (SELECT id, ctid::text AS address FROM job) AS a JOIN saved ON value = address)",
+    "ctid IN (SELECT ctid FROM job INTERSECT SELECT value::tid FROM saved)",
     "ctid IN (SELECT value::tid FROM saved) AND ctid IN (SELECT ctid FROM job FOR UPDATE)",
     "(ctid, id) IN (SELECT value::tid, job.id FROM saved)",
 ];
@@ -39,56 +40,106 @@ fn format_setup(key: &str) -> String {
 }
 
 #[tokio::test]
-async fn ctid_of_a_former_row_version_matches_no_row() {
-    let changes = "DELETE FROM job WHERE id = 3;; INSERT INTO job VALUES (3, 'inserted');; UPDATE job SET cost = 2 WHERE id = 2;;
-        ALTER TABLE job ADD note text";
+async fn ctid_of_an_earlier_statement_changes_no_row() {
+    let changes = "DELETE FROM job WHERE id = 3;; INSERT INTO job VALUES (3, 'inserted');; UPDATE job SET cost = cost";
     for (key, guard) in KEYS.iter().flat_map(|key| GUARDS.map(|guard| (key, guard))) {
         let [mut client] = Fixture::create(&format_setup(key)).await.connect();
-        let select = format!("SELECT count(*) FROM job WHERE {guard}");
-        assert_eq!(client.query_outcome(&select).await, "3", "{key}: {guard}");
         client.query(changes).await;
-        let delete = format!("DELETE FROM job WHERE {guard} RETURNING name");
+        let delete = format!("DELETE FROM job WHERE {guard}");
         assert_eq!(
             client.query_outcome(&delete).await,
-            "kept",
+            "0A000",
             "{key}: {guard}"
         );
+        assert_eq!(client.query_outcome("SELECT count(*) FROM job").await, "3");
     }
 }
 
 #[tokio::test]
-async fn returned_ctid_finds_its_row_until_the_next_update() {
-    for (key, begin) in KEYS.iter().flat_map(|key| {
-        ["SELECT 1", "BEGIN", "BEGIN;; CREATE TABLE other (id int)"].map(|begin| (key, begin))
-    }) {
-        let [mut client] = Fixture::create(&format_setup(key)).await.connect();
-        client.query(begin).await;
-        let mut address = client
-            .query_outcome("INSERT INTO job VALUES (-4, 'new', 0) RETURNING ctid")
-            .await;
-        for guard in [
-            "ctid = '?'",
-            "'?' = ctid",
-            "ctid IN ('?', '(0,0)')",
-            "ctid = (SELECT '?'::tid)",
-            "ctid = ANY ('{\"?\"}')",
-        ] {
-            let update = format!(
-                "UPDATE job SET cost = cost + 1 WHERE {} RETURNING ctid",
-                guard.replace('?', &address)
-            );
-            address = client.query_outcome(&update).await;
-            assert!(
-                address.starts_with('('),
-                "{key}, {begin}, {guard}: {address}"
-            );
-            assert_eq!(
-                client.query_outcome(&update).await,
-                "ok",
-                "{key}, {begin}, {guard}"
-            );
+async fn ctid_of_a_deleted_row_matches_no_row() {
+    let sql =
+        "DELETE FROM job WHERE id = 2;; UPDATE job SET cost = 0 WHERE ctid = '(0,2)' RETURNING id";
+    assert_outcomes(&format_setup("int"), &[(sql, "ok")]).await;
+}
+
+#[tokio::test]
+async fn routine_matches_a_ctid_that_it_has_read_until_the_row_is_written() {
+    let format_loop = |body: &str| {
+        format!(
+            "DO $$ DECLARE r record; BEGIN FOR r IN SELECT ctid, id FROM job ORDER BY id LOOP {body}; END LOOP; END $$;; SELECT sum(cost) FROM job"
+        )
+    };
+    let update = "UPDATE job SET cost = 7 WHERE ctid = r.ctid";
+    for (body, expected) in [
+        (update.to_owned(), "21"),
+        (
+            format!("INSERT INTO saved VALUES (r.ctid::text); {update}"),
+            "21",
+        ),
+        (
+            "EXECUTE format('UPDATE job SET cost = 7 WHERE ctid = %L', r.ctid)".to_owned(),
+            "21",
+        ),
+        (
+            "DELETE FROM job WHERE id >= r.id AND ctid <> r.ctid".to_owned(),
+            "1",
+        ),
+        (format!("{update}; {update}"), "0A000"),
+        (
+            format!("UPDATE job SET cost = cost WHERE id = r.id; {update}"),
+            "0A000",
+        ),
+        (
+            format!(
+                "DELETE FROM job WHERE id = 3; INSERT INTO job VALUES (3, 'deleted', 1); {update}"
+            ),
+            "0A000",
+        ),
+        (
+            format!("BEGIN {update}; {update}; EXCEPTION WHEN OTHERS THEN END"),
+            "0A000",
+        ),
+    ] {
+        for key in KEYS {
+            for begin in ["SELECT 1", "BEGIN;; CREATE TABLE other (id int)"] {
+                let [mut client] = Fixture::create(&format_setup(key)).await.connect();
+                client.query(begin).await;
+                assert_eq!(
+                    client.query_outcome(&format_loop(&body)).await,
+                    expected,
+                    "{key}, {begin}: {body}"
+                );
+            }
         }
     }
+}
+
+#[tokio::test]
+async fn function_matches_the_ctid_of_its_calling_statement_only() {
+    let setup = format!(
+        "{};; CREATE FUNCTION get_name(tid) RETURNS text LANGUAGE sql AS 'SELECT name FROM job WHERE ctid = $1'",
+        format_setup("int")
+    );
+    let cases = [
+        ("SELECT get_name(ctid) FROM job WHERE id = 1", "kept"),
+        ("SELECT get_name('(0,1)')", "0A000"),
+    ];
+    assert_outcomes(&setup, &cases).await;
+}
+
+#[tokio::test]
+async fn routine_notices_a_concurrent_update_of_the_row_with_its_ctid() {
+    let fixture = Fixture::create(&format_setup("int")).await;
+    let [mut client, mut other] = fixture.connect();
+    other
+        .query("BEGIN;; SELECT pg_advisory_xact_lock(1);; UPDATE job SET cost = 5")
+        .await;
+    client.state.isolation.database = tenure_protocol::IsolationLevel::ReadCommitted;
+    client.query("BEGIN").await;
+    let sql = "DO $$ DECLARE a tid; BEGIN SELECT ctid INTO a FROM job WHERE id = 1 AND cost = 1;
+        PERFORM pg_advisory_xact_lock(1); UPDATE job SET cost = 7 WHERE ctid = a; END $$;; COMMIT";
+    tokio::join!(client.query_outcome(sql), other.query("COMMIT"));
+    assert_eq!(other.query("SELECT sum(cost) FROM job").await, ["15"]);
 }
 
 #[tokio::test]
@@ -99,16 +150,28 @@ async fn ctid_passes_between_the_parts_of_a_statement() {
             "1",
         ),
         (
-            "DO $$ DECLARE r record; BEGIN FOR r IN SELECT ctid FROM job LOOP UPDATE job SET cost = 7 WHERE ctid = r.ctid; END LOOP; END $$;; SELECT sum(cost) FROM job",
-            "14",
-        ),
-        (
             "SELECT count(*) FROM (SELECT ctid::text FROM job GROUP BY ctid) AS g",
             "2",
         ),
         (
             "SELECT job.ctid IS NULL, job.ctid::text FROM (SELECT 1) AS one LEFT JOIN job ON false",
             "t|NULL",
+        ),
+        (
+            "SELECT id FROM (SELECT id, name, ctid::text FROM job) AS j WHERE name = 'updated'",
+            "2",
+        ),
+        (
+            "WITH u AS (UPDATE job SET cost = 0 RETURNING ctid) SELECT id FROM job WHERE ctid IN (TABLE u)",
+            "0A000",
+        ),
+        (
+            "DELETE FROM job WHERE ctid IN (SELECT unnest(list[2:]) FROM (SELECT array_agg(ctid ORDER BY id) AS list FROM job) AS a) RETURNING id",
+            "3",
+        ),
+        (
+            "DELETE FROM job WHERE ctid = ANY (ARRAY(SELECT ctid FROM job WHERE ctid > '(0,1)' LIMIT 9)) RETURNING id",
+            "2",
         ),
     ];
     assert_outcomes(&format_setup("int"), &cases).await;
@@ -130,8 +193,7 @@ async fn ranges_of_ctid_cover_each_row_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <0>")]
-async fn known_issue_row_is_in_the_page_that_its_ctid_names() {
+async fn row_is_in_the_page_that_its_ctid_names() {
     let page = "SELECT split_part(ctid::text, ',', 1) || ',0)' FROM job";
     let select = format!("SELECT count(*) FROM job WHERE ctid >= ({page})::tid");
     assert_outcomes("CREATE TABLE job AS SELECT 1 AS id", &[(&select, "1")]).await;
@@ -165,89 +227,34 @@ async fn lookups_by_ctid_scan_no_table() {
 }
 
 #[tokio::test]
-async fn ctid_covers_each_column_of_a_wide_table() {
-    let columns = Vec::from_iter((0..400).map(|index| format!("c{index} int")));
-    let setup = format!(
-        "CREATE TABLE wide ({});; INSERT INTO wide DEFAULT VALUES",
-        columns.join(", ")
-    );
-    let [mut client] = Fixture::create(&setup).await.connect();
-    let mut address = client.query_outcome("SELECT ctid FROM wide").await;
-    for index in 0..columns.len() {
-        let update = format!("UPDATE wide SET c{index} = 1 RETURNING ctid");
-        let previous = std::mem::replace(&mut address, client.query_outcome(&update).await);
-        assert_ne!(address, previous, "c{index}");
-    }
-}
-
-/// A writer of fdb380dc takes any `tid` for a rowid.
-#[tokio::test]
-async fn ctid_is_the_rowid_before_cluster_version_6() {
-    let fixture =
-        Fixture::create("CREATE TABLE job (id int PRIMARY KEY);; INSERT INTO job VALUES (40000)")
-            .await;
-    let [mut client] = fixture.connect();
-    let select = "SELECT ctid FROM job WHERE ctid = '(0,40000)'";
-    fixture.storage.cluster_version.set(Some(ClusterVersion(5)));
-    assert_eq!(client.query_outcome(select).await, "(0,40000)");
-    fixture.storage.cluster_version.set(None);
-    assert_eq!(client.query_outcome(select).await, "ok");
+async fn ctid_survives_a_dropped_column() {
+    let [mut client] = Fixture::create(&format_setup("int")).await.connect();
+    let before = client.query("SELECT ctid FROM job").await;
+    client.query("ALTER TABLE job DROP cost").await;
+    assert_eq!(client.query("SELECT ctid FROM job").await, before);
 }
 
 #[tokio::test]
-async fn ctid_keeps_its_form_in_a_statement_during_which_the_cluster_version_rises() {
-    let setup = "CREATE TABLE job (id int, cost int);; INSERT INTO job VALUES (1, 1), (2, 1)";
-    for sql in [
-        "UPDATE job SET cost = 0 WHERE pg_sleep(0.2 * (id - 1)) IS NOT NULL AND ctid::text IN (SELECT ctid::text FROM job)",
-        "DO $$ DECLARE r record; BEGIN FOR r IN SELECT ctid FROM job ORDER BY id LOOP
-            PERFORM pg_sleep(0.2); UPDATE job SET cost = 0 WHERE ctid = r.ctid; END LOOP; END $$",
-    ] {
-        let fixture = Fixture::create(setup).await;
-        let [mut client] = fixture.connect();
-        fixture.storage.cluster_version.set(Some(ClusterVersion(5)));
-        let raise_version = async {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            fixture.storage.cluster_version.set(None);
-        };
-        tokio::join!(client.query(sql), raise_version);
-        assert_eq!(
-            client.query("SELECT sum(cost) FROM job").await,
-            ["0"],
-            "{sql}"
-        );
-    }
+async fn tid_has_a_block_number_of_32_bits() {
+    let setup = "CREATE TABLE job (id bigint PRIMARY KEY);; INSERT INTO job VALUES (-1), (1), (1::bigint << 48)";
+    let cases = [
+        ("SELECT '(4294967296,1)'::tid::text", "22P02"),
+        ("SELECT '(-1,1)'::tid::text", "(4294967295,1)"),
+        ("SELECT ctid FROM job WHERE id < 0", "0A000"),
+        ("SELECT ctid FROM job WHERE id > 1", "0A000"),
+        (
+            "DELETE FROM job WHERE ctid IN (SELECT ctid FROM job WHERE id <> 1);; TABLE job",
+            "1",
+        ),
+    ];
+    assert_outcomes(setup, &cases).await;
 }
 
 /// Without the rowid's index, the join compares 10^10 pairs.
 #[tokio::test]
 async fn new_table_joins_by_ctid_without_a_nested_scan() {
     let setup = "CREATE TABLE job AS SELECT generate_series(1, 100000) AS id;;
-        CREATE TABLE copy AS SELECT a.id, b.ctid::text AS address FROM job a JOIN job b ON a.ctid = b.ctid";
-    let select =
-        "SELECT count(*) FROM copy JOIN job ON job.ctid = address::tid AND job.id = copy.id";
+        CREATE TABLE copy AS SELECT a.id FROM job a JOIN job b ON a.ctid = b.ctid";
+    let select = "SELECT count(*) FROM copy";
     assert_outcomes(setup, &[(select, "100000")]).await;
-}
-
-async fn check_guard_after(key: &str, change: &str, expected: &str) {
-    let setup = format!("{};; {change}", format_setup(key));
-    let select = format!("SELECT count(*) FROM job WHERE {}", GUARDS[0]);
-    assert_outcomes(&setup, &[(&select, expected)]).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "got <3>")]
-async fn known_issue_ctid_changes_with_an_update_that_keeps_all_values() {
-    check_guard_after("int", "UPDATE job SET cost = cost", "0").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "got <3>")]
-async fn known_issue_ctid_changes_in_a_table_with_a_bigint_key() {
-    check_guard_after("bigint PRIMARY KEY", "UPDATE job SET cost = 2", "0").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "got <0>")]
-async fn known_issue_ctid_survives_a_dropped_column() {
-    check_guard_after("int", "ALTER TABLE job DROP cost", "3").await;
 }

@@ -132,7 +132,10 @@ impl<H: Host> Frame<'_, H> {
             Err(failure)
                 if failure.rows.is_empty()
                     || failure.may_have_written
-                    || failure.error.get_origin() != ErrorOrigin::Program =>
+                    || !matches!(
+                        failure.error.get_origin(),
+                        ErrorOrigin::Program | ErrorOrigin::DateOrder
+                    ) =>
             {
                 return Err(failure.error);
             }

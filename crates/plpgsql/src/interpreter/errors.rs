@@ -2,7 +2,8 @@
 
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::routines::{Datum, create_unsupported_error};
-use tenure_sql::{Type, Value};
+use tenure_sql::settings::DATE_STYLE;
+use tenure_sql::{Environment, Type, Value};
 
 use super::control::Flow;
 use super::{Frame, Result, fail};
@@ -14,15 +15,22 @@ use crate::program::{Block, DiagnosticItem, ErrorField, Handler, Raise, Sql, Tar
 const MAX_FIELD_SIZE: usize = 64 << 10;
 
 impl Handler {
-    fn catches_error(&self, error: &SqlError) -> bool {
+    fn catches_error(&self, error: &SqlError, environment: &dyn Environment) -> bool {
         let is_named = (self.conditions.iter()).any(|it| matches_condition(*it, error.state));
         let is_other = ![SqlState::ASSERT_FAILURE, SqlState::QUERY_CANCELED].contains(&error.state);
         match error.get_origin() {
-            ErrorOrigin::Program => is_named || self.catches_others && is_other,
+            ErrorOrigin::DateOrder if !has_default_date_order(environment) => false,
+            ErrorOrigin::Program | ErrorOrigin::DateOrder => {
+                is_named || self.catches_others && is_other
+            }
             ErrorOrigin::Unknown => is_named,
             ErrorOrigin::Tenure => false,
         }
     }
+}
+
+fn has_default_date_order(environment: &dyn Environment) -> bool {
+    (environment.get_settings().get(DATE_STYLE)).is_none_or(|style| style.ends_with("MDY"))
 }
 
 impl<H: Host> Frame<'_, H> {
@@ -59,7 +67,11 @@ impl<H: Host> Frame<'_, H> {
         };
         let error = self.add_context(error);
         self.cursors.retain(|it| outer_cursors.contains(&it.slot));
-        let Some(handler) = block.handlers.iter().find(|it| it.catches_error(&error)) else {
+        let Some(handler) = block
+            .handlers
+            .iter()
+            .find(|it| it.catches_error(&error, self.environment))
+        else {
             return Err(error);
         };
         self.has_added_context = false;

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::routines::{
-    Datum, Language, MemoryMeter, RoutineDefinition, RoutineResult, RowSet, StoredRoutine,
+    Callee, Datum, Language, MemoryMeter, RoutineDefinition, RoutineResult, RowSet, StoredRoutine,
     measure_retained_size,
 };
 use tenure_sql::schema::Schema;
@@ -60,18 +60,21 @@ struct Frame<'a, H: Host> {
     result: RowSet,
     /// A composite result has one column for each field.
     expands_result: bool,
+    /// See [`Callee::has_ascii_collation`].
+    has_ascii_collation: bool,
 }
 
 /// Returns one row, or any number for a set-returning function. With `expands_result`, a composite result has a
 /// column for each field. `arguments` has the values of the input parameters.
 pub fn call_routine<H: Host>(
     host: &mut H,
-    oid: u32,
+    callee: Callee,
     arguments: &[Value<'_>],
     expands_result: bool,
 ) -> Result<RowSet> {
-    let compiled = load_program(host, oid)?;
+    let compiled = load_program(host, callee.oid)?;
     let mut frame = Frame::new(host, &compiled);
+    frame.has_ascii_collation = callee.has_ascii_collation;
     frame.expands_result = expands_result;
     frame.check_execute_privilege()?;
     frame.check_argument_domains(arguments)?;
@@ -173,6 +176,7 @@ impl<'a, H: Host> Frame<'a, H> {
             returned: None,
             result: RowSet::default(),
             expands_result: false,
+            has_ascii_collation: false,
         };
         frame.set_found(false);
         frame

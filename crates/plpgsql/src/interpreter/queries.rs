@@ -42,6 +42,7 @@ struct ProgramVariables<'a> {
     scope: Scope,
     slots: &'a [Slot],
     creation_path: Option<&'a SearchPath>,
+    has_ascii_collation: bool,
 }
 
 impl Variables for ProgramVariables<'_> {
@@ -56,6 +57,10 @@ impl Variables for ProgramVariables<'_> {
 
     fn find_domain_oid(&self, slot: usize) -> Option<TypeOid> {
         self.slots[slot].domain_oid
+    }
+
+    fn has_ascii_collation(&self) -> bool {
+        self.has_ascii_collation
     }
 
     fn find_creation_path(&self) -> Option<&SearchPath> {
@@ -83,6 +88,10 @@ impl Variables for DynamicArguments {
     fn get_conflict_policy(&self) -> ConflictPolicy {
         ConflictPolicy::UseColumn
     }
+
+    fn find_domain_oid(&self, slot: usize) -> Option<TypeOid> {
+        self.slots[slot].domain_oid
+    }
 }
 
 fn prepare_text<H: Host>(
@@ -102,6 +111,7 @@ fn prepare_text<H: Host>(
         text: text.into(),
         schema_version: host.get_schema_version(),
         search_path: host.get_search_path().clone(),
+        has_ascii_collation: variables.has_ascii_collation(),
     }))
 }
 
@@ -140,6 +150,7 @@ impl<H: Host> Frame<'_, H> {
         );
         let is_valid = |prepared: &&Rc<PreparedSql<H::Plan>>| {
             prepared.schema_version == schema_version
+                && prepared.has_ascii_collation == self.has_ascii_collation
                 && prepared
                     .statement
                     .parameters
@@ -154,6 +165,7 @@ impl<H: Host> Frame<'_, H> {
             program: &self.compiled.program,
             scope: sql.scope,
             slots: &self.slots,
+            has_ascii_collation: self.has_ascii_collation,
             creation_path: (self.definition.has_standard_body)
                 .then_some(&self.definition.creation_path),
         };
@@ -278,6 +290,7 @@ impl<H: Host> Frame<'_, H> {
                     memory.add_size(datum.get_size(), self.environment)?;
                     slots.push(Slot {
                         datum,
+                        domain_oid: self.find_expression_domain(argument)?,
                         ..Slot::UNDECLARED
                     });
                 }
@@ -337,6 +350,19 @@ impl<H: Host> Frame<'_, H> {
             field.data_type,
             result.rows.take_first_value(),
         ))
+    }
+
+    fn find_expression_domain(&mut self, sql: &Sql) -> Result<Option<TypeOid>> {
+        Ok(match sql.variable_slot {
+            Some(slot) => self.slots[slot].domain_oid,
+            None => (self
+                .prepare_sql(sql, false)?
+                .statement
+                .result
+                .fields
+                .first())
+            .and_then(|it| it.domain_oid),
+        })
     }
 
     /// NULL is false.

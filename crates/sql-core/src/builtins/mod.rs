@@ -61,6 +61,15 @@ pub enum RoutineKind {
     Set,
 }
 
+/// What a call can do beyond computing a result from its arguments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DataAccess {
+    None,
+    Read,
+    /// It can also send a notice, or fail by `RAISE`.
+    Write,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Routine {
     /// The types to which the caller must cast the arguments. Each such cast is implicit.
@@ -70,6 +79,8 @@ pub struct Routine {
     pub volatility: Volatility,
     /// The database defines it, or its calls must have the same number and order as if it did.
     pub is_stored: bool,
+    /// Present if the database defines it.
+    pub body_access: Option<DataAccess>,
     /// The named result columns of a set-returning function.
     pub columns: Vec<(&'static str, Type)>,
     /// `{0}` stands for the first argument, and `{0!}` for the same with its type's collation.
@@ -104,6 +115,7 @@ impl Routine {
             kind: RoutineKind::Scalar,
             volatility: Volatility::Immutable,
             is_stored: false,
+            body_access: None,
             template,
             columns: Vec::new(),
             index_range: None,
@@ -129,6 +141,16 @@ impl Routine {
         ];
         self.volatility == Volatility::Volatile
             && (self.is_stored || sequence_functions.iter().any(|it| self.is_call_of(it)))
+    }
+
+    /// Returns [`DataAccess::None`] unless it [has a side effect](Self::has_side_effect).
+    pub fn get_data_access(&self) -> DataAccess {
+        match self.body_access {
+            _ if !self.has_side_effect() => DataAccess::None,
+            Some(access) => access,
+            None if self.is_call_of(CURRENT_VALUE_FUNCTION) => DataAccess::Read,
+            None => DataAccess::Write,
+        }
     }
 
     pub fn is_unnest(&self) -> bool {

@@ -13,8 +13,11 @@ use super::{array, is_canonical, numeric, record, registered};
 use crate::datetime::{self, Interval, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
-use crate::types::Type;
+use crate::types::{Type, split_user_oid};
 use crate::value::Value;
+
+/// In a binary array, its length, its number of dimensions and its flags precede the OID of its elements.
+const ELEMENT_OID_OFFSET: usize = 12;
 
 /// Appends one `DataRow` message to a buffer. Dropping it unfinished removes the partial message.
 pub struct RowWriter<'a> {
@@ -44,12 +47,21 @@ impl<'a> RowWriter<'a> {
     ) -> Result<(), SqlError> {
         let data_type = Type::from_any_oid(column.type_oid, |it| environment.get_user_type(it))?
             .unwrap_or(Type::Text);
+        let start = self.output.len();
         write_field(value, data_type, format, environment, self.output).map_err(|mut error| {
             if error.state == SqlState::DATATYPE_MISMATCH {
                 error.message = format!("column \"{}\": {}", column.name, error.message);
             }
             error
-        })
+        })?;
+        // `data_type` lacks the domain of an array's elements.
+        if format == Format::Binary
+            && *value != Value::Null
+            && let Some((element_oid, true)) = split_user_oid(column.type_oid)
+        {
+            (&mut self.output[start + ELEMENT_OID_OFFSET..]).put_u32(element_oid.0);
+        }
+        Ok(())
     }
 
     /// Returns the size of the message so far.

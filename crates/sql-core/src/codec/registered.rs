@@ -75,10 +75,23 @@ pub(super) fn parse_text<'a>(
 
 fn parse_row_id(text: &str) -> Option<Value<'static>> {
     let (block, offset) = text.strip_prefix('(')?.strip_suffix(')')?.split_once(',')?;
+    // As in PostgreSQL, a negative block number wraps around.
+    let block = (block.parse::<u32>().ok()).or_else(|| Some(block.parse::<i32>().ok()? as u32))?;
+    let offset = offset.parse::<u16>().ok()?;
     Some(Value::Integer(
-        block.parse::<i64>().ok()?.checked_mul(1 << u16::BITS)?
-            | i64::from(offset.parse::<u16>().ok()?),
+        i64::from(block) << u16::BITS | i64::from(offset),
     ))
+}
+
+/// A `tid` has 48 bits.
+fn read_row_id(value: &Value<'_>) -> Result<u64, SqlError> {
+    match value.get_integer()? {
+        rowid @ 0..0x1_0000_0000_0000 => Ok(rowid as u64),
+        _ => Err(create_unsupported_error(
+            "showing the ctid of a row whose rowid is negative or has over 48 bits",
+            "Select the primary key or rowid.",
+        )),
+    }
 }
 
 /// Returns the text format of `bytes`, if that is a valid binary value of a type that is no string.
@@ -130,9 +143,9 @@ pub(super) fn format_text(
             "the output of a value of type pg_node_tree",
             "Use pg_get_expr.",
         )),
-        Representation::RowId => value
-            .get_integer()
-            .map(|rowid| format!("({},{})", rowid >> u16::BITS, rowid as u16)),
+        Representation::RowId => {
+            read_row_id(value).map(|rowid| format!("({},{})", rowid >> u16::BITS, rowid as u16))
+        }
         _ => Ok(format_value(value).into_owned()),
     }
 }
@@ -152,15 +165,13 @@ pub(super) fn write_binary(
             parse_mac_address(&format_value(value))
                 .ok_or_else(|| value.create_mismatch_error(Type::Registered(registered)))?,
         ),
-        Representation::RowId if let rowid @ 0..0x1_0000_0000_0000 = value.get_integer()? => {
-            output.put_uint(rowid as u64, 6)
-        }
+        Representation::RowId => output.put_uint(read_row_id(value)?, 6),
         Representation::ObjectId => output.put_u32(value.get_integer()? as u32),
         Representation::Vector => {
             array::write_binary(value, get_element_type(registered), environment, output)?
         }
         Representation::Opaque if Type::Registered(registered) == Type::VOID => {}
-        Representation::Opaque | Representation::RowId => {
+        Representation::Opaque => {
             let feature = format!("the binary format of type {}", Type::Registered(registered));
             return Err(create_unsupported_error(
                 &feature,

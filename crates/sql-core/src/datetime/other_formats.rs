@@ -4,6 +4,7 @@
 
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
+use tenure_protocol::ErrorOrigin;
 
 use super::Unit;
 use crate::types::Type;
@@ -48,7 +49,18 @@ pub(crate) fn may_be_postgres_zone(name: &str) -> bool {
         || (1..=MAX_ABBREVIATION_LENGTH).contains(&name.len())
 }
 
-pub(super) fn may_be_postgres_datetime(data_type: Type, text: &str) -> bool {
+/// Returns the origin of the error for `text`, which Tenure rejects as a value of `data_type`.
+pub(super) fn classify_rejected_datetime(data_type: Type, text: &str) -> ErrorOrigin {
+    if may_be_postgres_datetime(data_type, text) {
+        ErrorOrigin::Tenure
+    } else if list_numbers(text).len() >= 3 && list_numbers(text)[0].len() <= 2 {
+        ErrorOrigin::DateOrder
+    } else {
+        ErrorOrigin::Program
+    }
+}
+
+fn may_be_postgres_datetime(data_type: Type, text: &str) -> bool {
     let Some(text) = normalize_text(text) else {
         return false;
     };

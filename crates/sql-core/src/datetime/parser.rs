@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 
 use jiff::civil::Date;
 use jiff::tz::{Offset, TimeZone};
-use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
+use tenure_protocol::{SqlError, SqlState};
 
-use super::other_formats::may_be_postgres_datetime;
+use super::other_formats::classify_rejected_datetime;
 use super::{
     EPOCH_UNIX_MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, convert_from_civil, convert_to_local,
     convert_to_utc, find_named_zone,
@@ -265,7 +265,5 @@ fn create_error(error: ParseError, data_type: Type, text: &str) -> SqlError {
     };
     SqlError::new(state, format!("{problem}: \"{}\"", abbreviate_text(text)))
         .with_hint("Use ISO 8601 with a year from 1 to 9999, such as 2024-05-06 07:08:09+02.")
-        .with_origin(ErrorOrigin::for_rejected_input(may_be_postgres_datetime(
-            data_type, text,
-        )))
+        .with_origin(classify_rejected_datetime(data_type, text))
 }

@@ -50,7 +50,10 @@ pub use self::array_shapes::set_element;
 pub use self::casts::cast_value;
 pub use self::legacy::*;
 pub use self::regexp::ASCII_PATTERN_PREFIX;
-pub use self::row_address::{ADDRESS_FUNCTION, CHECKSUM_FUNCTION, ROWID_FUNCTION};
+pub use self::row_address::{
+    CHECKSUM_FUNCTION, EXPORT_FUNCTION, ExportedAddresses, VERIFY_FUNCTION,
+    create_outdated_address_error,
+};
 pub use self::sets::{Rows, SET_FUNCTIONS};
 use self::sort_keys::{create_array_key, create_record_key};
 pub use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};

@@ -17,11 +17,21 @@ use crate::value::{Row, Value, get_text};
 
 type Result<T> = std::result::Result<T, SqlError>;
 
+/// Follows the OID in the id of a routine whose arguments have the `"C"` collation.
+pub const ASCII_COLLATION_SUFFIX: &str = " collate C";
+
+#[derive(Clone, Copy)]
+pub struct Callee {
+    pub oid: u32,
+    /// Its parameters and variables have the `"C"` collation.
+    pub has_ascii_collation: bool,
+}
+
 pub trait RoutineRunner {
     /// With `expands_result`, a composite result has a column for each field.
     fn call_routine(
         &mut self,
-        oid: u32,
+        callee: Callee,
         arguments: &[Value<'_>],
         expands_result: bool,
     ) -> Result<RowSet>;
@@ -161,11 +171,14 @@ pub fn iter_routine_ids(sql: &str) -> impl Iterator<Item = u32> {
         .filter_map(|rest| rest.split('\'').next()?.parse().ok())
 }
 
-fn parse_routine_id(id: &Value<'_>) -> Result<u32> {
-    let oid = get_text(id)
-        .split_once(' ')
-        .and_then(|(_, oid)| oid.parse().ok());
-    oid.ok_or_else(create_malformed_error)
+fn parse_routine_id(id: &Value<'_>) -> Result<Callee> {
+    let prefix = get_text(id).strip_suffix(ASCII_COLLATION_SUFFIX);
+    let oid =
+        (prefix.unwrap_or(get_text(id)).split_once(' ')).and_then(|(_, oid)| oid.parse().ok());
+    Ok(Callee {
+        oid: oid.ok_or_else(create_malformed_error)?,
+        has_ascii_collation: prefix.is_some(),
+    })
 }
 
 pub fn create_malformed_error() -> SqlError {

@@ -25,7 +25,7 @@ pub use self::registry::{
 };
 pub use self::user::{
     DOMAIN_VALUE_NAME, Domain, DomainCheck, EnumLabel, Field, TypeBody, UserType,
-    create_missing_oid_error,
+    create_missing_oid_error, list_dropped_numbers,
 };
 
 /// The collation of `numeric`. The `sqlite3` shell has one with this name and order.

@@ -1,5 +1,7 @@
 //! The types that a database defines: enums, composite types, domains and the row types of its relations.
 
+use std::iter::repeat_n;
+
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
@@ -58,6 +60,9 @@ pub struct Field {
     /// Only in a row type or a query's row: `name` matches in any letter case.
     #[serde(skip)]
     pub ignores_case: bool,
+    /// Only in a composite type: how many dropped attributes have the numbers directly before and after its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped_counts: Option<[u16; 2]>,
 }
 
 impl Field {
@@ -67,8 +72,23 @@ impl Field {
             data_type,
             domain_oid: None,
             ignores_case: false,
+            dropped_counts: None,
         }
     }
+}
+
+/// Returns the former `attnum` of each dropped attribute of the composite type with `fields`, in ascending order.
+pub fn list_dropped_numbers(fields: &[Field]) -> Vec<usize> {
+    let are_dropped = fields.iter().flat_map(|field| {
+        let [before, after] = field
+            .dropped_counts
+            .unwrap_or_default()
+            .map(|count| repeat_n(true, count.into()));
+        before.chain([false]).chain(after)
+    });
+    (are_dropped.zip(1..))
+        .filter_map(|(is_dropped, number)| is_dropped.then_some(number))
+        .collect()
 }
 
 /// Operators see the base type. The constraints apply where a value is cast or stored.

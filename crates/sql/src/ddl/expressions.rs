@@ -135,7 +135,15 @@ pub(super) fn translate_named_query(
     schema: Schema<'_>,
 ) -> Result<CompiledQuery, SqlError> {
     let mut query = compile_stored_query(source, stored_in, schema)?;
-    if column_names.len() > query.columns.len() {
+    if let Some(error) = query.refusal {
+        return Err(error);
+    } else if query.has_aliased_whole_row && *schema.search_path != SearchPath::DEFAULT {
+        // `check_view_source` could not tell whether the table has changed.
+        return Err(create_unsupported_error(
+            "a view with the whole row of a table that has column aliases, under this search_path,",
+            "Omit the column aliases, or run RESET search_path first.",
+        ));
+    } else if column_names.len() > query.columns.len() {
         return Err(SqlError::new(
             SqlState::SYNTAX_ERROR,
             "too many column names were specified",

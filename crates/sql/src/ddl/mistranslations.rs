@@ -1,18 +1,21 @@
-//! Detects the views and triggers to whose text cluster version 5 gave another meaning than their source has.
+//! Detects the views and triggers to whose text an earlier release gave another meaning than their source has.
 //!
 //! Only a few forms of a new translation are compared, because the source's names can denote other columns by now.
 
 use std::collections::HashSet;
 
 use tenure_protocol::SqlError;
-use tenure_sql_core::errors::is_source_error;
+use tenure_sql_core::errors::{create_unsupported_error, is_source_error};
 use tenure_sql_core::functions::{ASCII_PATTERN_PREFIX, WHOLE_ROW_FUNCTION};
 use tenure_sql_core::lexer::Lexer;
 use tenure_sql_core::quoting::{quote_name, unquote_text};
+use tenure_sql_core::routines::calls::{
+    ASCII_COLLATION_SUFFIX, has_volatile_call, iter_routine_ids,
+};
 
 use super::trigger::translate_stored_source;
 use super::whole_rows::parse_field_names;
-use crate::compile::{compile_stored_query, compile_trigger_condition};
+use crate::compile::{CompiledQuery, compile_stored_query, compile_trigger_condition};
 use crate::resolve::{RoutineScope, list_routine_oids};
 use crate::routines::trigger::TriggerStub;
 use crate::schema::definition::{TriggerDefinition, ViewDefinition};
@@ -49,7 +52,10 @@ pub(crate) fn is_mistranslated(
     object: &StoredObject,
 ) -> Result<bool, SqlError> {
     let definition = object.sql.to_ascii_lowercase();
-    if !AFFECTED_WORDS.iter().any(|it| definition.contains(it)) {
+    let has_other_revision = object.kind == ObjectKind::View
+        && !ViewDefinition::parse_stored(&object.sql)
+            .is_ok_and(|it| it.revision == AFFECTED_REVISION);
+    if has_other_revision || !AFFECTED_WORDS.iter().any(|it| definition.contains(it)) {
         return Ok(false);
     }
     let Some([stored_sql, new_sql]) = try_translate_again(schema, object)? else {
@@ -73,7 +79,9 @@ pub(crate) fn lacks_ascii_rules(
     object: &StoredObject,
 ) -> Result<bool, SqlError> {
     let definition = object.sql.to_ascii_lowercase();
-    if object.namespace == Namespace::Temp || !CASE_WORDS.iter().any(|it| definition.contains(it)) {
+    let has_call = CASE_WORDS.iter().any(|it| definition.contains(it))
+        || iter_routine_ids(&object.sql).next().is_some();
+    if object.namespace == Namespace::Temp || !has_call {
         return Ok(false);
     }
     Ok(try_translate_again(schema, object)?.is_some_and(|texts| {
@@ -83,11 +91,42 @@ pub(crate) fn lacks_ascii_rules(
                 .count()
                 .cmp(&texts[1].matches(form).count())
         };
-        compare_counts(ASCII_PATTERN_PREFIX).is_lt()
+        [ASCII_PATTERN_PREFIX, ASCII_COLLATION_SUFFIX]
+            .into_iter()
+            .any(|it| compare_counts(it).is_lt())
             || ["pg_lower(", "pg_upper("]
                 .into_iter()
                 .any(|it| compare_counts(it).is_gt())
     }))
+}
+
+/// Fails if `object` is a view whose text can give a wrong result with the current tables and routines.
+pub(crate) fn check_view_source(schema: Schema<'_>, object: &StoredObject) -> Result<(), SqlError> {
+    let has_row = ["pg_record(", "pg_record_to_json("]
+        .iter()
+        .any(|it| object.sql.contains(it));
+    if object.kind != ObjectKind::View || !has_row && !has_volatile_call(&object.sql) {
+        return Ok(());
+    }
+    let (stored_sql, query) = match compile_view_again(schema, object) {
+        Ok(Some(translations)) => translations,
+        Err(error) if !is_source_error(&error) => return Err(error),
+        _ => return Ok(()),
+    };
+    let (stored_names, new_names) = (list_field_names(&stored_sql), list_field_names(&query.sql));
+    // Only JSON shows the names.
+    let has_other_fields = stored_names.len() != new_names.len()
+        || stored_sql.contains("json") && stored_names != new_names;
+    if query.has_aliased_whole_row && has_other_fields {
+        return Err(create_unsupported_error(
+            &format!(
+                "using \"{}\", whose whole row has the former columns of its table,",
+                object.name
+            ),
+            "Replace that view, and omit the column aliases.",
+        ));
+    }
+    query.refusal.map_or(Ok(()), Err)
 }
 
 fn try_translate_again(
@@ -142,31 +181,7 @@ fn translate_again(
     object: &StoredObject,
 ) -> Result<Option<[String; 2]>, SqlError> {
     if object.kind == ObjectKind::View {
-        let Ok(view) = ViewDefinition::parse_stored(&object.sql) else {
-            return Ok(None);
-        };
-        let Some(source) = view
-            .query
-            .source
-            .as_ref()
-            .filter(|_| view.revision == AFFECTED_REVISION)
-        else {
-            return Ok(None);
-        };
-        let schema = match object.namespace {
-            Namespace::Main => schema.without_temp(),
-            Namespace::Temp => schema,
-        };
-        let query = compile_stored_query(source, Some(object.namespace), schema)?;
-        // Under another `search_path`, the source can name other relations and routines.
-        let tokens = Vec::from_iter(Lexer::for_stored(&view.query.sql));
-        let has_same_relations = query.relations.iter().all(|relation| {
-            let name = quote_name(&relation.name);
-            (tokens.array_windows())
-                .any(|[first, second]| first.text == name && second.text == "AS")
-        });
-        let has_same_routines = list_routine_oids(&view.query.sql) == list_routine_oids(&query.sql);
-        Ok((has_same_relations && has_same_routines).then_some([view.query.sql, query.sql]))
+        Ok(compile_view_again(schema, object)?.map(|(stored_sql, query)| [stored_sql, query.sql]))
     } else if let Some(stub) = TriggerStub::parse_stored(object) {
         let table = schema.find_sqlite_relation(&object.table_name)?;
         let Some(((source, stored_sql), table)) = stub.trigger.condition.zip(table) else {
@@ -182,4 +197,35 @@ fn translate_again(
     } else {
         Ok(None)
     }
+}
+
+/// Returns the stored text of the view `object`, and the translation of its source if that has the same objects.
+fn compile_view_again(
+    schema: Schema<'_>,
+    object: &StoredObject,
+) -> Result<Option<(String, CompiledQuery)>, SqlError> {
+    let Ok(view) = ViewDefinition::parse_stored(&object.sql) else {
+        return Ok(None);
+    };
+    let Some(source) = view
+        .query
+        .source
+        .as_ref()
+        .filter(|_| view.revision >= AFFECTED_REVISION)
+    else {
+        return Ok(None);
+    };
+    let schema = match object.namespace {
+        Namespace::Main => schema.without_temp(),
+        Namespace::Temp => schema,
+    };
+    let query = compile_stored_query(source, Some(object.namespace), schema)?;
+    // Under another `search_path`, the source can name other relations and routines.
+    let tokens = Vec::from_iter(Lexer::for_stored(&view.query.sql));
+    let has_same_relations = query.relations.iter().all(|relation| {
+        let name = quote_name(&relation.name);
+        (tokens.array_windows()).any(|[first, second]| first.text == name && second.text == "AS")
+    });
+    let has_same_routines = list_routine_oids(&view.query.sql) == list_routine_oids(&query.sql);
+    Ok((has_same_relations && has_same_routines).then_some((view.query.sql, query)))
 }

@@ -36,6 +36,10 @@ mod whole_rows;
 
 use tenure_protocol::SqlError;
 use tenure_sql_core::directives::check_grammar;
+use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::lexer::Token;
+use tenure_sql_core::quoting::unquote_text;
+use tenure_sql_core::token_stream::TokenCursor;
 
 pub(crate) use self::dependencies::list_view_sources;
 pub use self::index_change::{IndexAction, IndexChange, find_index_change, has_generated_call};
@@ -43,7 +47,7 @@ pub(crate) use self::migration::list_counterless_sequences;
 pub use self::migration::{
     MigrationCursor, MigrationOutcome, is_migration_step, run_migration_step,
 };
-pub(crate) use self::mistranslations::{is_mistranslated, lacks_ascii_rules};
+pub(crate) use self::mistranslations::{check_view_source, is_mistranslated, lacks_ascii_rules};
 pub(crate) use self::names::get_relation;
 pub(crate) use self::outline::Outline;
 use self::script::Script;
@@ -63,9 +67,25 @@ pub(crate) const COMMANDS: [&str; 10] = [
 
 /// The script is valid until the schema changes.
 pub(crate) fn translate_definition(sql: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
+    refuse_json_array(sql)?;
     let mut script = build_script(&mut Parser::for_session(sql, schema), schema)?;
     routine::add_binding_check(&mut script, sql)?;
     script.into_statements()
+}
+
+/// In a stored source, the name denotes SQLite's function, whose results differ from those of PostgreSQL's constructor.
+fn refuse_json_array(sql: &str) -> Result<(), SqlError> {
+    let is_name = |token: &Token<'_>| {
+        token.is_name() && unquote_text(token.text).eq_ignore_ascii_case("json_array")
+    };
+    let mut cursor = TokenCursor::new(sql);
+    while let Some(token) = cursor.advance() {
+        if is_name(&token) && cursor.is_at("(") {
+            let hint = "Use json_build_array, or json(jsonb_array(...)) for SQLite's result.";
+            return Err(create_unsupported_error("json_array in a definition", hint));
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn check_definition_syntax(sql: &str, schema: Schema<'_>) -> Result<(), SqlError> {

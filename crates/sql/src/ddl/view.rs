@@ -13,6 +13,7 @@ use super::script::Script;
 use super::trigger::refresh_triggers;
 use super::types::check_row_type_name;
 use super::whole_rows::update_whole_rows;
+use crate::compile::compile_stored_query;
 use crate::schema::definition::{Expression, Parser, QualifiedName, ViewDefinition};
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{
@@ -160,13 +161,11 @@ fn check_replacement(
     source: &str,
     columns: &[Column],
 ) -> Result<(), SqlError> {
-    let has_exact_domains = !may_lose_domain(source)
-        && !matches!(&old_view.kind, RelationKind::View { source_sql: Some(it), .. } if may_lose_domain(it));
     for (index, old_column) in old_view.columns.iter().enumerate() {
         let change = match columns.get(index) {
             None => "drop",
             Some(column) if !old_column.matches_name(&column.get_identifier()) => "change name of",
-            Some(column) if has_other_type(schema, old_column, column, has_exact_domains)? => {
+            Some(column) if has_other_type(schema, old_view, index, column, source)? => {
                 "change data type of"
             }
             Some(_) => continue,
@@ -178,32 +177,59 @@ fn check_replacement(
     Ok(())
 }
 
-/// An array, or `lag`, loses a domain beside a literal, as in `array_remove(list, NULL)`, and so do its elements.
+/// An array, or `lag`, loses a domain beside a literal, as in `array_remove(list, '1')`, and so do its elements.
 fn may_lose_domain(source: &str) -> bool {
-    Lexer::new(source)
-        .any(|token| token.text.starts_with('[') || token.is_any(&["unnest", "lag", "lead"]))
+    Lexer::new(source).any(|token| {
+        token.text.starts_with('[') || token.is_any(&["array_agg", "unnest", "lag", "lead"])
+    })
 }
 
+/// Compares `new`, which is a column of the query `source`, with the column at `index` of `old_view`.
 fn has_other_type(
     schema: Schema<'_>,
-    old: &Column,
+    old_view: &Relation,
+    index: usize,
     new: &Column,
-    has_exact_domains: bool,
+    source: &str,
 ) -> Result<bool, SqlError> {
-    Ok(old.data_type != new.data_type
-        || match (old.get_domain_type(), new.get_domain_type()) {
-            (None, None) => false,
-            (Some(old_oid), Some(new_oid)) => old_oid != new_oid,
-            _ if !has_exact_domains
-                || old.element_domain_oid.or(new.element_domain_oid).is_some() =>
-            {
-                false
-            }
-            // An earlier view may lack the domain of a column, and so do the views that read it.
-            _ => !has_earlier_view(schema)?,
-        })
+    let old = &old_view.columns[index];
+    let (old_domain, new_domain) = (old.get_domain_type(), new.get_domain_type());
+    if old.data_type != new.data_type || old_domain.is_some() == new_domain.is_some() {
+        return Ok(old.data_type != new.data_type || old_domain != new_domain);
+    }
+    let RelationKind::View {
+        source_sql: Some(old_source),
+        ..
+    } = &old_view.kind
+    else {
+        return Ok(true);
+    };
+    // An earlier release may not have recorded the domain that the old query has.
+    if old_domain.is_none()
+        && let Ok(query) = compile_stored_query(old_source, Some(old_view.namespace), schema)
+        && query.domain_oids.get(&index) == new.domain_oid.as_ref()
+        && query.element_domain_oids.get(&index) == new.element_domain_oid.as_ref()
+    {
+        return Ok(false);
+    }
+    let source_without_domain = if old_domain.is_none() {
+        old_source
+    } else {
+        source
+    };
+    if may_lose_domain(source_without_domain) || has_earlier_view(schema)? {
+        return Err(create_unsupported_error(
+            &format!(
+                "replacing a view whose column \"{}\" may gain or lose a domain",
+                old.name
+            ),
+            "Cast the column, or drop the view and create it again.",
+        ));
+    }
+    Ok(true)
 }
 
+/// An earlier view may lack the domain of a column, and so do the views that read it.
 fn has_earlier_view(schema: Schema<'_>) -> Result<bool, SqlError> {
     let is_earlier = |object: &StoredObject| {
         ViewDefinition::parse_stored(&object.sql).is_ok_and(|view| {

@@ -2,16 +2,19 @@
 
 use tenure_protocol::SqlState;
 use tenure_sql_core::errors::create_unsupported_error;
-use tenure_sql_core::quoting::quote_name;
-use tenure_sql_core::routines::calls::has_volatile_call;
-use tenure_sql_core::sequence_calls::{DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION};
+use tenure_sql_core::quoting::{quote_name, quote_string};
+use tenure_sql_core::routines::calls::{has_volatile_call, iter_routine_ids};
+use tenure_sql_core::sequence_calls::{
+    BUFFER_ROWS_FUNCTION, CURRENT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION, DEFER_ID_FUNCTION,
+    NEXT_VALUE_FUNCTION,
+};
 use tenure_sql_core::value::Value;
 
 use super::queries::append_index_hint;
 use super::{Generator, Naming, append_clause, join_list};
 use crate::tree::{
-    Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, SourceId, Target,
-    Upsert,
+    Action, Assignment, Change, ColumnReference, Expression, ExpressionKind, Query, QueryBody,
+    SourceId, Target, Upsert,
 };
 
 impl Generator<'_> {
@@ -131,7 +134,17 @@ impl Generator<'_> {
             };
         }
         let names = self.render_column_names(source, column_indexes);
-        let (mut query, mut has_parent_form) = (self.render_query(rows, Naming::Unnamed), false);
+        let marked_rows = self.mark_deferred_ids(source, column_indexes, rows);
+        let mut query = self.render_query(marked_rows.as_ref().unwrap_or(rows), Naming::Unnamed);
+        let takes_values = [NEXT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION]
+            .iter()
+            .any(|it| query.contains(it));
+        // Stored text must run on a node that lacks the function.
+        let report_buffer = |name: &str| {
+            (takes_values && self.stored_in.is_none())
+                .then(|| format!("(SELECT {BUFFER_ROWS_FUNCTION}(count(*)) FROM {name})"))
+        };
+        let mut has_parent_form = false;
         let values = join_list(column_indexes, |&index| {
             let name = self.render_column_names(source, &[index]);
             self.render_parent_form(source, index, &name)
@@ -139,17 +152,16 @@ impl Generator<'_> {
                 .unwrap_or(name)
         });
         if has_parent_form {
+            let condition = report_buffer("tenure_input").unwrap_or_else(|| "1".to_owned());
             query = format!(
-                "WITH tenure_input({names}) AS MATERIALIZED ({query}) SELECT {values} FROM tenure_input WHERE 1"
+                "WITH tenure_input({names}) AS MATERIALIZED ({query}) SELECT {values} FROM tenure_input WHERE {condition}"
             );
         }
         let mut checks =
             Vec::from_iter(self.render_id_check(source, column_indexes, rows, upserts));
         let has_volatile_row = has_volatile_call(&query);
-        let shows_sequence_to_trigger = self.sources[source].relation.has_before_insert_function
-            && [NEXT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION]
-                .iter()
-                .any(|it| query.contains(it));
+        let shows_sequence_to_trigger =
+            self.sources[source].relation.has_before_insert_function && takes_values;
         // A volatile routine must see the earlier rows, so the engine finds the duplicates as it writes them.
         if let [upsert] = upserts
             && upsert.refuses_duplicates
@@ -161,6 +173,9 @@ impl Generator<'_> {
         checks.extend(self.render_legacy_key_checks(source, column_indexes));
         if has_volatile_row && (has_parent_form || !checks.is_empty()) && self.stored_in.is_none() {
             self.refuse_precomputed_calls(rows);
+        }
+        if !checks.is_empty() {
+            checks.extend(report_buffer("tenure_rows"));
         }
         match upserts {
             _ if !checks.is_empty() => format!(
@@ -174,6 +189,50 @@ impl Generator<'_> {
             }
             _ => format!(" ({names}) {query}"),
         }
+    }
+
+    /// Returns `rows` with [`DEFER_ID_FUNCTION`] for each generated id, if another of their values can read its sequence.
+    fn mark_deferred_ids(
+        &self,
+        source: SourceId,
+        column_indexes: &[usize],
+        rows: &Query,
+    ) -> Option<Query> {
+        let relation = &self.sources[source].relation;
+        let is_id = |index: &usize| relation.columns.get(*index).is_some_and(|it| it.is_rowid);
+        let position = column_indexes.iter().position(is_id)?;
+        let may_read_sequence = |part: &Expression| match &part.kind {
+            ExpressionKind::Call(routine) => {
+                routine.is_stored || routine.is_call_of(CURRENT_VALUE_FUNCTION)
+            }
+            ExpressionKind::Stored(sql) => iter_routine_ids(sql).next().is_some(),
+            _ => false,
+        };
+        let has_calling_default = || {
+            let mut columns = relation.columns.iter().enumerate();
+            columns.any(|(index, column)| {
+                !column_indexes.contains(&index)
+                    && (column.default_sql.as_deref())
+                        .is_some_and(|it| iter_routine_ids(it).next().is_some())
+            })
+        };
+        if self.stored_in.is_some()
+            || !matches!(&rows.body, QueryBody::Values(values) if values.len() > 1)
+            || !(rows.has_expression(|it| it.contains(may_read_sequence)) || has_calling_default())
+        {
+            return None;
+        }
+        let mut rows = rows.clone();
+        let QueryBody::Values(values) = &mut rows.body else {
+            return None;
+        };
+        let call = format!("{DEFER_ID_FUNCTION}({})", quote_string(&relation.name));
+        for id in values.iter_mut().map(|row| &mut row[position]) {
+            if id.as_constant() == Some(&Value::Null) {
+                id.kind = ExpressionKind::Stored(call.as_str().into());
+            }
+        }
+        Some(rows)
     }
 
     /// `rows` are all computed before the first write, which a volatile routine must see.

@@ -10,6 +10,7 @@ use tenure_sql_core::value::Value;
 use super::distinct_on::append_key_outputs;
 use super::filter_pushdown::{join_conjuncts, list_source_ids, reads_any_source};
 use super::window_arguments::WINDOW_VALUE;
+use crate::resolve::row_addresses::ROW_ADDRESS;
 use crate::resolve::{Resolver, Result};
 use crate::schema::{Column, RelationKind};
 use crate::tree::{
@@ -98,6 +99,7 @@ impl OutputSplit {
                 ExpressionKind::Column(_)
                 | ExpressionKind::Aggregate(_)
                 | ExpressionKind::Syntax(WINDOW_VALUE) => true,
+                ExpressionKind::Syntax(ROW_ADDRESS) if part.data_type == Type::TID => true,
                 ExpressionKind::Syntax([first, ..]) if first.contains("count(*)") => true,
                 ExpressionKind::Subquery(_) => !is_late(),
                 ExpressionKind::Call(_) if !can_skip_operands(part) => false,

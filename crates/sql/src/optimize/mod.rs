@@ -14,3 +14,4 @@ pub(crate) mod ordered_scans;
 pub(crate) mod set_termination;
 pub(crate) mod unique_search;
 pub(crate) mod window_arguments;
+pub(crate) mod window_filters;

@@ -9,11 +9,21 @@ use tenure_sql_core::value::Value;
 
 use super::deferred_projection::{create_column, create_zero_offset};
 use crate::resolve::{Resolver, Result};
-use crate::row_source::END_ROW_OPTION;
+use crate::row_source::{CHECKED_END_ROW_OPTION, END_ROW_OPTION};
 use crate::schema::Column;
 use crate::tree::{
     Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Select, SortKey, SourceId,
 };
+
+/// What a query can do at the end of a set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum EndRows {
+    Computed,
+    /// It fails there, if an output can write.
+    Refused,
+    /// PostgreSQL computes the outputs in a later step.
+    Omitted,
+}
 
 /// The clauses that apply to the rows without the end rows.
 pub(crate) struct OuterClauses {
@@ -38,11 +48,49 @@ pub(crate) fn needs_end_rows(select: &Select, order: &[SortKey], source: SourceI
         && (follows_sort || select.is_distinct)
 }
 
-pub(crate) fn create_end_row_option() -> Expression {
+fn create_end_row_option() -> Expression {
     Expression::from_text(END_ROW_OPTION)
 }
 
 impl Resolver<'_> {
+    /// Returns the option that the calls of `source` need, if `select` [needs end rows](needs_end_rows).
+    pub(crate) fn request_end_rows(
+        &mut self,
+        select: &mut Select,
+        source: SourceId,
+        end_rows: EndRows,
+    ) -> Option<Expression> {
+        const FEATURE: &str = "a call that can write beside a set-returning function, under a limit, in a view or in a recursive term,";
+        const HINT: &str = "Call the set-returning function in FROM.";
+        // SQLite allows a recursive reference only in the outermost query of its term.
+        let can_wrap = self.stored_in.is_none() && !self.has_unfinished_recursion();
+        if end_rows == EndRows::Computed && can_wrap {
+            return Some(create_end_row_option());
+        } else if end_rows == EndRows::Omitted || !select.outputs.iter().any(Expression::may_write)
+        {
+            return None;
+        } else if self.stored_in.is_some() {
+            self.record_refusal(FEATURE, HINT);
+            return None;
+        }
+        let operands = [
+            self.add_ordinality(source),
+            Expression::from_refusal(FEATURE, HINT),
+        ];
+        let test = Expression::from_syntax(&["ifnull(", ", ", ")"], operands, Type::Bool);
+        let terms = select.filter.take().into_iter().chain([test]).collect();
+        select.filter = Some(Expression::from_terms(ExpressionKind::And, terms));
+        Some(Expression::from_text(CHECKED_END_ROW_OPTION))
+    }
+
+    /// Returns the number of the current row of `source`, which is NULL in an end row.
+    fn add_ordinality(&mut self, source: SourceId) -> Expression {
+        let columns = &mut Arc::make_mut(&mut self.sources[source].relation).columns;
+        columns.push(Column::new("", Type::Int8));
+        let index = columns.len() - 1;
+        self.create_reference(source, index)
+    }
+
     /// If `query` has end rows, adds an output that is NULL in those. [`Self::remove_end_rows`] must follow.
     pub(crate) fn mark_end_rows(&mut self, query: &mut Query) -> Option<OuterClauses> {
         let QueryBody::Select(select) = &mut query.body else {
@@ -51,12 +99,8 @@ impl Resolver<'_> {
         let (source, _) = (select.from.as_ref()?.list_sources().pop()).filter(
             |(_, it)| matches!(it, Origin::Rows(calls) if calls.len() > 1 && calls[0] == create_end_row_option()),
         )?;
-        let ordinality = Column::new("", Type::Int8);
-        let columns = &mut Arc::make_mut(&mut self.sources[source].relation).columns;
-        columns.push(ordinality.clone());
-        let index = columns.len() - 1;
-        select.outputs.push(self.create_reference(source, index));
-        query.columns.push(ordinality);
+        select.outputs.push(self.add_ordinality(source));
+        query.columns.push(Column::new("", Type::Int8));
         let is_distinct = std::mem::take(&mut select.is_distinct);
         Some(OuterClauses {
             is_distinct,

@@ -77,8 +77,10 @@ impl Resolver<'_> {
         };
         let (offset, default) = (arguments.get(1), arguments.get(2));
         let values = || default.into_iter().chain([&arguments[0]]);
-        if !values().any(Expression::has_side_effect) || offset.is_some_and(Expression::is_volatile)
-        {
+        if !values().any(Expression::has_side_effect) {
+            return Ok(None);
+        } else if offset.is_some_and(Expression::is_volatile) {
+            self.refuse_extra_calls(name, values());
             return Ok(None);
         }
         let lookup = RowLookup {
@@ -91,6 +93,7 @@ impl Resolver<'_> {
         if has_only_eager_calls(&value) {
             self.look_up_operands(&lookup, &mut value)?;
         } else if !self.try_look_up_columns(&lookup, &mut value)? {
+            self.refuse_extra_calls(name, values());
             return Ok(None);
         }
         let row_test = self.call_lookup(
@@ -113,6 +116,20 @@ impl Resolver<'_> {
             [value],
             data_type,
         )))
+    }
+
+    /// SQLite will evaluate `values`, which are arguments of the window function `name`, for every row.
+    fn refuse_extra_calls<'e>(
+        &mut self,
+        name: &str,
+        mut values: impl Iterator<Item = &'e Expression>,
+    ) {
+        if values.any(Expression::may_write) {
+            self.record_refusal(
+                &format!("a call that can write in this {name}"),
+                "Make the call in a subquery, or on the result of the window function.",
+            );
+        }
     }
 
     /// Makes each part of `value` without a side effect read the row that `lookup` finds.

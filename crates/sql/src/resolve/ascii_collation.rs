@@ -5,7 +5,7 @@ use tenure_sql_core::types::Type;
 use tenure_sql_core::value::Value;
 
 use super::{Resolver, Result};
-use crate::schema::{Column, RelationKind};
+use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind};
 
 /// The quotes tell it from SQLite's `BINARY`.
@@ -30,6 +30,11 @@ impl Resolver<'_> {
         is_ascii(self.derive_collation([value]))
     }
 
+    /// Returns whether a call with `arguments` has the collation.
+    pub(super) fn have_ascii_collation(&self, arguments: &[Expression]) -> bool {
+        is_ascii(self.derive_collation(arguments))
+    }
+
     /// A string takes the collation from the strings that it is computed of.
     fn derive_collation<'e>(
         &self,
@@ -44,6 +49,11 @@ impl Resolver<'_> {
             ExpressionKind::Syntax(ASCII_COLLATION) => Some(Derivation::ExplicitAscii),
             ExpressionKind::Syntax(UNICODE_COLLATION) => Some(Derivation::ExplicitUnicode),
             ExpressionKind::Column(reference) => read_column(self.find_definition(*reference)?),
+            ExpressionKind::Parameter(index) => {
+                let is_variable = self.nested.variable_uses.get(*index)?.field_index.is_none();
+                (is_variable && self.nested.variables?.has_ascii_collation())
+                    .then_some(Derivation::ImplicitAscii)
+            }
             ExpressionKind::Subquery(query) => read_column(query.columns.first()?),
             ExpressionKind::Case { has_subject: true } => {
                 let results = value.operands[1..].chunks(2).filter_map(<[_]>::last);
@@ -55,29 +65,15 @@ impl Resolver<'_> {
             Type::Array(element) => element.get_type().is_string(),
             other => other.is_string(),
         };
+        let derive_from_type = |value: &Expression| {
+            (value.data_type == Type::Name || value.is_coerced_name)
+                .then_some(Derivation::ImplicitAscii)
+        };
         values
             .into_iter()
             .filter(has_strings)
-            .filter_map(|it| derive(it).or_else(|| self.derive_name_collation(it)))
+            .filter_map(|it| derive(it).or_else(|| derive_from_type(it)))
             .max()
-    }
-
-    /// The type `name` has the collation. Stored definitions ignore that, and an expression on a table's column must
-    /// keep the text of its index.
-    fn derive_name_collation(&self, value: &Expression) -> Option<Derivation> {
-        // A coercion to `text` replaces the expression's own type.
-        let data_type = match &value.kind {
-            ExpressionKind::Column(reference) => self.find_definition(*reference)?.data_type,
-            ExpressionKind::Call(routine) => routine.result_type,
-            ExpressionKind::Subquery(query) => query.columns.first()?.data_type,
-            _ => value.data_type,
-        };
-        let is_table_column = |part: &Expression| {
-            let source = part.as_column().map(|it| &self.sources[it.source]);
-            source.is_some_and(|it| !it.is_derived && it.relation.kind == RelationKind::Table)
-        };
-        (data_type == Type::Name && self.stored_in.is_none() && !value.contains(is_table_column))
-            .then_some(Derivation::ImplicitAscii)
     }
 
     /// Adapts `call`, of the function or operator `name`, if an operand has the collation.

@@ -18,7 +18,7 @@ use super::domains::{find_common_domain, find_result_domain};
 use super::expressions::refuse_expression;
 use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::select::split_outputs;
-use super::{Resolver, Result, fail, refuse};
+use super::{Resolver, Result, RoutineScope, fail, refuse};
 use crate::parse::strip_parentheses;
 use crate::tree::{Aggregate, Expression, ExpressionKind, SortKey};
 
@@ -58,6 +58,8 @@ impl Resolver<'_> {
             return self.call_function(&name, fields);
         } else if !call.within_group.is_empty() {
             return self.resolve_ordered_set(&name, call);
+        } else if name == "json_array" && !self.is_in_stored_definition() {
+            return self.resolve_json_array(call);
         }
         let whole_row = find_whole_row_argument(call);
         let sources = if whole_row.is_some() {
@@ -215,6 +217,40 @@ impl Resolver<'_> {
             }
             (false, _) => value.with_domain(domain_oid),
         })
+    }
+
+    /// Returns whether the source is that of a definition, in which `json_array` is SQLite's function. No new one has it.
+    fn is_in_stored_definition(&self) -> bool {
+        self.stored_in.is_some() || !matches!(self.routine_scope, RoutineScope::SearchPath)
+    }
+
+    /// PostgreSQL's constructor omits a NULL by default and SQLite's function keeps it, so that needs `NULL ON NULL`.
+    fn resolve_json_array(&mut self, call: &ast::Function) -> Result<Expression> {
+        const HINT: &str = "Use json_build_array, which keeps each NULL.";
+        let clauses = match &call.args {
+            FunctionArguments::List(list) if list.duplicate_treatment.is_none() => {
+                Some(&list.clauses[..])
+            }
+            _ => None,
+        };
+        let keeps_nulls = match clauses.filter(|_| call.filter.is_none() && call.over.is_none()) {
+            Some([]) => false,
+            Some([FunctionArgumentClause::JsonNullClause(ast::JsonNullClause::NullOnNull)]) => true,
+            _ => return refuse("this form of json_array", HINT),
+        };
+        let mut elements = Vec::new();
+        for mut value in self.resolve_arguments(list_plain_arguments(call)?)? {
+            value = self.convert_record_to_json(value)?;
+            if !keeps_nulls {
+                value = self.apply_default_type(value)?;
+                let error =
+                    Expression::from_refusal("NULL in json_array without NULL ON NULL", HINT);
+                let data_type = value.data_type;
+                value = Expression::from_syntax(&["ifnull(", ", ", ")"], [value, error], data_type);
+            }
+            elements.push(value);
+        }
+        self.call_function("json_build_array", elements)
     }
 
     /// Returns whether a call omits its argument `source`. pgJDBC passes a `void` parameter for each output.

@@ -52,6 +52,7 @@ impl Resolver<'_> {
             );
         };
         if cast.is_identity() || expression.as_constant() == Some(&Value::Null) {
+            expression.is_coerced_name |= source == Type::Name;
             expression.data_type = target;
             return Ok(expression.with_domain(None));
         }

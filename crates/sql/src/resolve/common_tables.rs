@@ -92,7 +92,7 @@ impl Resolver<'_> {
     }
 
     /// Returns whether the query that is being resolved belongs to a common table that has read itself.
-    pub(super) fn has_unfinished_recursion(&self) -> bool {
+    pub(crate) fn has_unfinished_recursion(&self) -> bool {
         self.nested.has_volatile_call
             && self
                 .common_tables
@@ -131,7 +131,9 @@ impl Resolver<'_> {
         let columns = rename_columns(columns, Some(&alias))?;
         let query = match columns.is_empty() {
             true => Query::from_select(Select::default(), Vec::new()),
-            false => self.select_step_rows(index, columns.clone())?,
+            false => {
+                self.run_with_own_addresses(|it| it.select_step_rows(index, columns.clone()))?
+            }
         };
         let unique_name = format!("tenure_step_{index}");
         // SQLite can index a materialized table for a join.

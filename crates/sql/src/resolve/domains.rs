@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tenure_protocol::statement::TypeOid;
 use tenure_sql_core::lexer::Lexer;
 use tenure_sql_core::types::{FIRST_USER_OID, Type, UserType, get_array_domain, split_user_oid};
+use tenure_sql_core::value::{Value, get_text};
 
 use super::ascii_collation::UNICODE_COLLATION;
 use super::{NODE_WORK, Resolver, Result, refuse};
@@ -136,10 +137,22 @@ impl Resolver<'_> {
     }
 }
 
-/// The alternatives of a construct such as `CASE` keep a domain only if all of them have it.
+/// The alternatives of a construct such as `CASE` keep a domain only if all of them have it. An array of a domain is a
+/// type of its own, which a literal without elements takes.
 pub(super) fn find_common_domain(values: &[Expression]) -> Option<TypeOid> {
-    let domain_oid = values.first()?.domain_oid;
-    domain_oid.filter(|_| values.iter().all(|it| it.domain_oid == domain_oid))
+    let is_array = values.iter().any(|it| get_element_domain(it).is_some());
+    let mut values = values
+        .iter()
+        .filter(|it| !(is_array && is_empty_literal(it)));
+    let domain_oid = values.next()?.domain_oid;
+    domain_oid.filter(|_| values.all(|it| it.domain_oid == domain_oid))
+}
+
+fn is_empty_literal(value: &Expression) -> bool {
+    value.data_type == Type::Unknown
+        && value
+            .as_constant()
+            .is_some_and(|it| *it == Value::Null || get_text(it) == "{}")
 }
 
 /// The inverse of [`get_array_domain`].
@@ -159,7 +172,7 @@ fn find_common_array_domain(values: &[Expression]) -> Option<TypeOid> {
     let domain_oid = values.iter().find_map(get_element_domain)?;
     let has_domain = |value: &Expression| match value.data_type {
         Type::Array(_) => get_element_domain(value) == Some(domain_oid),
-        _ => value.domain_oid == Some(domain_oid),
+        _ => value.domain_oid == Some(domain_oid) || is_empty_literal(value),
     };
     get_array_domain(values.iter().all(has_domain).then_some(domain_oid))
 }
@@ -181,7 +194,13 @@ pub(super) fn find_result_domain(name: &str, arguments: &[Expression]) -> Option
             | "array_replace",
             _,
         ) => find_common_array_domain(arguments),
-        ("lag" | "lead", [value, _, default]) if value.domain_oid != default.domain_oid => None,
+        ("lag" | "lead", [value, _, default])
+            if value.domain_oid != default.domain_oid
+                && !(default.data_type == Type::Unknown
+                    && default.as_constant() == Some(&Value::Null)) =>
+        {
+            None
+        }
         ("lag" | "lead" | "first_value" | "last_value" | "nth_value", [value, ..]) => {
             value.domain_oid
         }

@@ -310,12 +310,11 @@ impl Resolver<'_> {
             translations.find(|(text, sql)| *sql == marked_sql || has_same_source(text));
         Ok(match translation {
             // Two operands are not rendered. They tell which columns the text reads.
-            Some((_, sql)) => Expression {
-                kind: ExpressionKind::Stored(sql.as_str().into()),
-                data_type: value.data_type,
-                domain_oid: None,
-                operands: vec![value; 2],
-            },
+            Some((_, sql)) => {
+                let (kind, data_type) =
+                    (ExpressionKind::Stored(sql.as_str().into()), value.data_type);
+                Expression::new(kind, vec![value; 2], data_type)
+            }
             None => value,
         })
     }

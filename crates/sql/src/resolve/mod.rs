@@ -34,7 +34,7 @@ mod origins;
 mod partial_assignments;
 mod queries;
 pub(crate) mod records;
-mod row_addresses;
+pub(crate) mod row_addresses;
 pub(crate) mod scope;
 mod select;
 mod sequences;
@@ -72,6 +72,7 @@ use self::scope::{Clause, Scope};
 use crate::generate::Generator;
 use crate::locking::RequestedLocks;
 pub(crate) use crate::optimize::deferred_projection::is_late_input;
+use crate::optimize::window_filters::WindowFilters;
 use crate::parse::{DataStatement, create_depth_error};
 use crate::schema::{Column, Namespace, Relation, Schema};
 use crate::tree::{Expression, ExpressionKind, Source, Statement};
@@ -119,10 +120,12 @@ pub(crate) struct Resolver<'a> {
     pub advisory_call: Option<AdvisoryCall>,
     allows_advisory_call: bool,
     inserted_row: Option<system_columns::InsertedRow>,
-    /// The statement reads a `ctid` that has a checksum.
-    has_row_address: bool,
-    /// A function in `FROM` or an earlier step gives the statement a `tid`.
-    has_external_address: bool,
+    address_use: row_addresses::AddressUse,
+    /// A new statement or definition fails with this. A stored one is still resolved, as for a dump.
+    pub refusal: Option<SqlError>,
+    pub(crate) window_filters: WindowFilters,
+    /// The view has the whole row of a table with column aliases.
+    pub has_aliased_whole_row: bool,
     /// The expression is a default.
     pub is_default: bool,
     /// The text is a part of a routine whose names PostgreSQL binds at its creation.
@@ -185,8 +188,10 @@ impl<'a> Resolver<'a> {
             advisory_call: None,
             allows_advisory_call: false,
             inserted_row: None,
-            has_row_address: false,
-            has_external_address: false,
+            address_use: Default::default(),
+            refusal: None,
+            window_filters: WindowFilters::default(),
+            has_aliased_whole_row: false,
             is_default: false,
             binds_object_names: schema.binds_object_names,
             bindings: None,
@@ -305,6 +310,17 @@ impl<'a> Resolver<'a> {
         let body = build(self, operand)?;
         let (syntax, data_type) = (&["tenure_bind(", ", ", ")"], body.data_type);
         Ok(Expression::from_syntax(syntax, [value, body], data_type))
+    }
+
+    /// Sets [`Self::refusal`].
+    pub(crate) fn record_refusal(&mut self, feature: &str, hint: &str) {
+        (self.refusal).get_or_insert_with(|| create_unsupported_error(feature, hint));
+    }
+
+    /// Makes the last checks of a complete statement.
+    pub fn finish_statement(&mut self, statement: &mut Statement) -> Result<()> {
+        self.check_window_filters(statement);
+        self.guard_row_addresses(statement)
     }
 
     /// Runs `resolve` one level deeper.

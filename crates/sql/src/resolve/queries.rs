@@ -283,12 +283,14 @@ impl Resolver<'_> {
                 .domain_oid
                 .take_if(|it| Some(*it) != other.domain_oid);
             column.has_ascii_collation |= other.has_ascii_collation;
+            column.has_converted_address |= other.has_converted_address;
             column.data_type = match &recursive_types {
                 Some(types) => check_recursive_type(types[index], common_type)?,
                 None => common_type,
             };
             if operator != "UNION ALL" {
                 check_comparable(column.data_type)?;
+                self.check_compared_column(column)?;
                 if self.stored_in.is_some() && matches!(column.data_type, Type::Array(_)) {
                     return refuse(
                         &format!("{operator} of arrays in a view or trigger"),

@@ -179,6 +179,7 @@ impl Resolver<'_> {
         } else if let Some((_, relation, columns)) =
             self.renamed_sources.iter().find(|it| it.0 == source)
         {
+            self.has_aliased_whole_row |= relation.is_some() && self.stored_in.is_some();
             let relation = relation.as_ref().filter(|_| self.stored_in.is_none());
             let row_type = relation.map(|it| self.schema.find_row_type(it));
             return match row_type.transpose()?.flatten() {

@@ -268,6 +268,7 @@ impl Resolver<'_> {
         column.domain_oid = value.domain_oid;
         column.is_not_null = self.is_never_null(&value);
         column.has_ascii_collation = self.has_ascii_collation(&value);
+        column.has_converted_address = self.has_converted_address(&value);
         column.collation = self.find_sqlite_collation(&value);
         column.is_constant = self.foldable_branch_types.is_some() && self.is_constant(&value);
         Output { column, value }

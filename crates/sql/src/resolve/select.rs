@@ -17,6 +17,7 @@ use super::names::{fold_alias, fold_path};
 use super::scope::{Clause, Output};
 use super::{Resolver, Result, fail, refuse};
 use crate::optimize::ordered_scans::mark_filtered_keys;
+use crate::optimize::set_termination::EndRows;
 use crate::parse::strip_parentheses;
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey};
@@ -85,25 +86,28 @@ impl Resolver<'_> {
                 if matches!(expr, Expr::CompoundFieldAccess { root, .. } if matches!(strip_parentheses(root), Expr::Function(_))))
         });
         // A cursor could not apply a limit to the other rows before its fetches make the calls.
-        let allows_end_rows = !selects_field
-            && match &distinct_keys {
-                None => !has_limit,
-                // Without `ORDER BY`, PostgreSQL computes the select list for all rows first.
-                Some(keys) => {
-                    order.is_empty()
-                        && keys.iter().all(|it| {
-                            matches!(
-                                it.key.kind,
-                                ExpressionKind::Output(_) | ExpressionKind::Column(_)
-                            )
-                        })
-                }
-            };
-        self.join_set_calls(
-            &mut select,
-            set_calls,
-            allows_end_rows.then_some(&order[..]),
-        )?;
+        let allows_end_rows = match &distinct_keys {
+            None => !has_limit,
+            // Without `ORDER BY`, PostgreSQL computes the select list for all rows first.
+            Some(keys) => {
+                order.is_empty()
+                    && keys.iter().all(|it| {
+                        matches!(
+                            it.key.kind,
+                            ExpressionKind::Output(_) | ExpressionKind::Column(_)
+                        )
+                    })
+            }
+        };
+        if order.is_empty() {
+            self.record_window_filter(&select, has_limit);
+        }
+        let end_rows = match (selects_field, allows_end_rows) {
+            (true, _) => EndRows::Omitted,
+            (false, true) => EndRows::Computed,
+            (false, false) => EndRows::Refused,
+        };
+        self.join_set_calls(&mut select, set_calls, &order, end_rows)?;
         self.finish_grouping(
             &mut select,
             order.iter().chain(distinct_keys.iter().flatten()),

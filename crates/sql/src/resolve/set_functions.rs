@@ -13,7 +13,7 @@ use super::domains::{find_result_domain, get_element_domain};
 use super::joins::create_cross_join;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
-use crate::optimize::set_termination::{create_end_row_option, needs_end_rows};
+use crate::optimize::set_termination::{EndRows, needs_end_rows};
 use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT, SELECT_LIST_SOURCE};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey, SourceId};
@@ -332,12 +332,12 @@ impl Resolver<'_> {
         }
     }
 
-    /// `order` is `None` if the calls get no [end rows](crate::optimize::set_termination).
     pub(super) fn join_set_calls(
         &mut self,
         select: &mut Select,
         set_calls: SetCalls,
-        order: Option<&[SortKey]>,
+        order: &[SortKey],
+        end_rows: EndRows,
     ) -> Result<()> {
         let Some(source) = set_calls.source else {
             return Ok(());
@@ -357,12 +357,8 @@ impl Resolver<'_> {
             );
         }
         let mut calls = set_calls.calls;
-        // SQLite allows a recursive reference only in the outermost query of its term.
-        if self.stored_in.is_none()
-            && !self.has_unfinished_recursion()
-            && order.is_some_and(|it| needs_end_rows(select, it, source))
-        {
-            calls.insert(0, create_end_row_option());
+        if needs_end_rows(select, order, source) {
+            calls.splice(..0, self.request_end_rows(select, source, end_rows));
         }
         let item = FromItem::Source(source, create_origin(calls)?.into());
         select.from = Some(

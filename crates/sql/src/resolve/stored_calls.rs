@@ -1,11 +1,13 @@
 //! Calls of stored routines: in an expression, in `FROM` and in `CALL`.
 
 use sqlparser::ast::{self, FunctionArguments, TableAlias, TableFactor};
-use tenure_protocol::SqlState;
+use tenure_protocol::{ClusterVersion, SqlState};
 use tenure_sql_core::builtins::{Routine, RoutineKind, Volatility};
 use tenure_sql_core::errors::create_syntax_error;
 use tenure_sql_core::lexer::Lexer;
-use tenure_sql_core::routines::calls::{ROUTINE_ROWS, get_call_function, render_routine_id};
+use tenure_sql_core::routines::calls::{
+    ASCII_COLLATION_SUFFIX, ROUTINE_ROWS, get_call_function, render_routine_id,
+};
 use tenure_sql_core::types::{RecordType, Type};
 use tenure_sql_core::value::Value;
 
@@ -42,9 +44,18 @@ impl Resolver<'_> {
     fn create_stored_routine(
         &mut self,
         stored: &StoredRoutine,
+        arguments: &[Expression],
         delivery: Delivery,
     ) -> Result<Routine> {
-        let (definition, id) = (&stored.definition, render_routine_id(stored.oid));
+        let (definition, mut id) = (&stored.definition, render_routine_id(stored.oid));
+        // An earlier node could not run a stored call with the suffix.
+        if self.have_ascii_collation(arguments)
+            && definition.may_use_collation()
+            && (self.stored_in.is_none()
+                || self.schema.get_source().get_cluster_version() >= ClusterVersion(7))
+        {
+            id += &format!(" || '{ASCII_COLLATION_SUFFIX}'");
+        }
         let types = Vec::from_iter(definition.iter_inputs().map(|it| it.data_type));
         let (count, arguments) = (
             types.len(),
@@ -81,6 +92,7 @@ impl Resolver<'_> {
                 .any(|it| it.is_any(&["nextval", "setval", "currval", "lastval"]));
         let mut routine = Routine::new(types, result_type, template);
         (routine.kind, routine.volatility, routine.is_stored) = (kind, definition.volatility, true);
+        routine.body_access = Some(definition.classify_data_access());
         Ok(routine)
     }
 
@@ -106,10 +118,10 @@ impl Resolver<'_> {
             return Ok(None);
         };
         let value = if routine.definition.returns_set {
-            let routine = self.create_stored_routine(&routine, Delivery::Values)?;
+            let routine = self.create_stored_routine(&routine, &arguments, Delivery::Values)?;
             self.add_set_call(routine, arguments)?
         } else {
-            let routine = self.create_stored_routine(&routine, Delivery::Value)?;
+            let routine = self.create_stored_routine(&routine, &arguments, Delivery::Value)?;
             self.create_call(routine, arguments)?
         };
         Ok(Some(
@@ -176,7 +188,7 @@ impl Resolver<'_> {
             }
         };
         columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
-        let routine = self.create_stored_routine(&call.routine, delivery)?;
+        let routine = self.create_stored_routine(&call.routine, &call.arguments, delivery)?;
         let rows = self.create_call(routine, call.arguments)?;
         let is_lateral = self.reads_current_level(&rows);
         let mut origin = super::set_functions::create_origin(vec![rows])?;
@@ -245,7 +257,8 @@ impl Resolver<'_> {
                 format!("procedure {:.130} does not exist", name.to_string()),
             );
         };
-        let routine = self.create_stored_routine(&call.routine, Delivery::Value)?;
+        let routine =
+            self.create_stored_routine(&call.routine, &call.arguments, Delivery::Value)?;
         let result = self.create_call(routine, call.arguments)?;
         if result.data_type != Type::VOID {
             return self.select_record_fields(result);

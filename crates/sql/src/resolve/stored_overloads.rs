@@ -14,8 +14,8 @@ use tenure_sql_core::types::Type;
 use super::coercion::list_types;
 use super::names::{fold_alias, fold_path};
 use super::{Resolver, Result, fail, measure_expression, refuse};
-use crate::parse::{VARIADIC_MARKER, parse_expression};
-use crate::routines::{Parameter, ParameterMode, RoutineResult, StoredRoutine};
+use crate::parse::{VARIADIC_MARKER, parse_expression, strip_parentheses};
+use crate::routines::{Parameter, ParameterMode, RoutineResult, StoredRoutine, VariableUse};
 use crate::schema::Namespace;
 use crate::tree::{Expression, ExpressionKind};
 
@@ -170,6 +170,7 @@ impl Resolver<'_> {
             .map(resolve_argument)
             .collect::<Result<_>>()?;
         let types = list_types(&values);
+        self.check_lost_domains(name, &candidates, &sources, &values)?;
         let has_exact_domains = candidates.iter().any(|it| it.matches_domains(&values));
         candidates.retain(|it| !has_exact_domains || it.matches_domains(&values));
         let overloads = Vec::from_iter(candidates.iter().map(|it| {
@@ -205,6 +206,43 @@ impl Resolver<'_> {
             arguments: self.bind_stored_arguments(&candidates[index], values)?,
             routine,
         }))
+    }
+
+    /// Fails if one of `values` may have lost a domain for which `name` has an overload.
+    fn check_lost_domains(
+        &self,
+        name: &str,
+        candidates: &[Candidate<'_>],
+        sources: &[&FunctionArgExpr],
+        values: &[Expression],
+    ) -> Result<()> {
+        let may_have_lost_domain = |index: usize| {
+            let value = &values[index];
+            let is_cast = matches!(sources[index], FunctionArgExpr::Expr(it) if matches!(strip_parentheses(it), Expr::Cast { .. }));
+            let is_record_field = matches!(value.kind, ExpressionKind::Parameter(index)
+                if self.nested.variable_uses.get(index).is_some_and(VariableUse::is_field_of_record));
+            let is_from_array = self.has_domain_array && value.as_constant().is_none();
+            value.domain_oid.is_none() && !is_cast && (is_record_field || is_from_array)
+        };
+        let takes_lost_domain = |candidate: &Candidate<'_>| {
+            let targets = candidate.iter_domains().zip(candidate.list_target_types());
+            targets.enumerate().any(|(index, (domain_oid, data_type))| {
+                domain_oid.is_some()
+                    && data_type == values[index].data_type.without_modifier()
+                    && may_have_lost_domain(index)
+            })
+        };
+        match (candidates.len() > 1 || has_function(name))
+            && candidates.iter().any(takes_lost_domain)
+        {
+            true => refuse(
+                &format!(
+                    "choosing an overload of {name} by the domain of a record's field or an array's element"
+                ),
+                "Cast the argument.",
+            ),
+            false => Ok(()),
+        }
     }
 
     fn check_stored_call(

@@ -22,7 +22,7 @@ use super::{ConflictPolicy, Datum, RoutineDefinition, RowShape, Variables};
 use crate::bound_source::qualify_statement;
 use crate::parse::parse_expression;
 use crate::resolve::{Binding, Resolver};
-use crate::schema::{Namespace, Schema, split_stored_name};
+use crate::schema::{Namespace, RelationKind, Schema, split_stored_name};
 use crate::translate::{DATA_COMMANDS, Translation, translate_with_resolver};
 
 /// Each needs a translation of its statement, if they cannot all be qualified.
@@ -243,6 +243,32 @@ fn ignore_source_error<T>(result: Result<T, SqlError>) -> Result<Option<T>, SqlE
 impl RoutineDefinition {
     pub(crate) fn has_bound_text(&self) -> bool {
         self.has_standard_body || self.parameters.iter().any(|it| it.default.is_some())
+    }
+
+    /// Fails if its body, which is resolved without temp objects, would name one in PostgreSQL.
+    pub(crate) fn check_temp_relations(&self, schema: Schema<'_>) -> Result<(), SqlError> {
+        let binder = Binder::new(self, schema)?;
+        let statements = (binder.iter_parts()).filter(|(_, default_type)| default_type.is_none());
+        for (text, _) in statements.filter(|it| TokenCursor::new(it.0).accept_any(DATA_COMMANDS)) {
+            let mut resolver = Resolver::new(
+                schema.with_search_path(&self.creation_path),
+                None,
+                text.len(),
+            );
+            resolver.nested.variables = Some(&binder.inputs);
+            ignore_source_error(translate_with_resolver(text, &mut resolver))?;
+            let mut sources = resolver.sources.iter().filter(|it| !it.is_derived);
+            if sources.any(|it| {
+                it.relation.namespace == Namespace::Temp
+                    && it.relation.kind != RelationKind::Virtual
+            }) {
+                return Err(create_unsupported_error(
+                    "a temp table or view in a body without quotes",
+                    "Put the body in quotes, or add the schema of the permanent one.",
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Adds the schemas that `creation_path` gives its names, and empties that path. It changes nothing if a name is missing.

@@ -4,6 +4,7 @@
 //! That runs the body's statements *nested* in the calling one, on the same connection.
 
 mod bindings;
+mod body_analysis;
 mod datum;
 pub(crate) mod definition;
 mod fetches;
@@ -15,7 +16,7 @@ pub(crate) mod trigger;
 
 pub use tenure_sql_core::errors::{create_syntax_error, create_unsupported_error};
 pub use tenure_sql_core::routines::calls::{
-    RoutineRunner, TriggerCall, TriggerOperation, TriggerOutcome, is_routine_function,
+    Callee, RoutineRunner, TriggerCall, TriggerOperation, TriggerOutcome, is_routine_function,
 };
 pub use tenure_sql_core::routines::may_call_stored_routine;
 pub use tenure_sql_core::routines::row_set::{

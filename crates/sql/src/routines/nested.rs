@@ -14,6 +14,7 @@ use tenure_sql_core::quoting::decode_string;
 use tenure_sql_core::routines::calls::BLOCK_FUNCTION;
 use tenure_sql_core::search_path::SearchPath;
 use tenure_sql_core::token_stream::TokenCursor;
+use tenure_sql_core::types::Type;
 use tenure_sql_core::value::Value;
 
 use super::definition::create_time_literal_error;
@@ -48,6 +49,11 @@ pub trait Variables {
         None
     }
 
+    /// Returns whether each variable has the `"C"` collation, which it takes from the arguments of the call.
+    fn has_ascii_collation(&self) -> bool {
+        false
+    }
+
     /// Returns the path that replaces the session's, if the statement belongs to a body without quotes.
     fn find_creation_path(&self) -> Option<&SearchPath> {
         None
@@ -69,6 +75,11 @@ pub struct VariableUse {
 }
 
 impl VariableUse {
+    /// Returns whether it is a field of a row without a named type, whose value need not tell the field's domain.
+    pub(crate) fn is_field_of_record(&self) -> bool {
+        self.field_index.is_some() && self.prototype.get_type() == Type::RECORD
+    }
+
     /// Returns whether the translation is valid while the variable has `datum`.
     #[inline]
     pub fn accepts_datum(&self, datum: &Datum) -> bool {

@@ -18,7 +18,9 @@ use super::definition::{Expression, TriggerDefinition, ViewDefinition};
 use super::{
     Column, Generation, Migration, ObjectKind, Relation, RelationKind, Schema, StoredObject,
 };
-use crate::ddl::{is_mistranslated, lacks_ascii_rules, list_counterless_sequences};
+use crate::ddl::{
+    check_view_source, is_mistranslated, lacks_ascii_rules, list_counterless_sequences,
+};
 use crate::routines::trigger::get_trigger_name;
 
 #[derive(Default)]
@@ -72,6 +74,7 @@ impl Schema<'_> {
                 self.source
                     .request_migration(Migration::AsciiRules(name.to_owned()))?;
             }
+            check_view_source(*self, object)?;
         }
         cache.valid_names.borrow_mut().insert(name.to_owned());
         Ok(())

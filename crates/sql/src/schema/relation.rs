@@ -93,6 +93,8 @@ pub struct Column {
     pub collation: Option<String>,
     /// It has PostgreSQL's `"C"` collation, which sorts like the default one.
     pub has_ascii_collation: bool,
+    /// It is a query's result, and computed from a `ctid` that has been cast to another type.
+    pub has_converted_address: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,6 +155,7 @@ impl Column {
             is_hidden: false,
             collation: None,
             has_ascii_collation: false,
+            has_converted_address: false,
         }
     }
 

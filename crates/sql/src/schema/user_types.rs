@@ -169,6 +169,7 @@ impl<'a> Schema<'a> {
         let create_type = || {
             let columns = relation.columns.iter().filter(|column| !column.is_hidden);
             let fields = columns.map(|it| Field {
+                dropped_counts: None,
                 name: it.name.clone(),
                 data_type: it.data_type,
                 domain_oid: it.domain_oid,

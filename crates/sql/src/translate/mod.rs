@@ -8,14 +8,14 @@ mod channels;
 mod copy;
 
 use tenure_protocol::statement::{Column, TypeOid};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::advisory::AdvisoryCall;
 use tenure_sql_core::datetime::ClockLiteral;
 use tenure_sql_core::directives::{BOUND_NAMES_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, check_grammar};
 use tenure_sql_core::errors::create_unsupported_error;
 use tenure_sql_core::split::split_statements;
 use tenure_sql_core::token_stream::TokenCursor;
-use tenure_sql_core::types::{Type, VOID, oid};
+use tenure_sql_core::types::{Type, VOID, oid, split_user_oid};
 use tenure_sql_core::with_statement::WithStatement;
 
 use self::channels::translate_channel_command;
@@ -326,8 +326,8 @@ fn resolve_command(sql: &str, resolver: &mut Resolver<'_>) -> Result<Statement, 
         Statement::Change(change) => &mut change.common_tables,
     };
     common_tables.splice(..0, resolver.take_read_step_tables());
-    resolver.search_addresses_by_rowid(&mut statement);
-    Ok(statement)
+    resolver.finish_statement(&mut statement)?;
+    resolver.refusal.take().map_or(Ok(statement), Err)
 }
 
 fn describe_nested_use(resolver: &Resolver<'_>) -> Option<Box<NestedUse>> {
@@ -375,7 +375,7 @@ pub(crate) fn translate_single_statement(
             type_oid: match resolver.advisory_call {
                 Some(call) if call.returns_boolean() => oid::BOOL,
                 Some(_) => VOID,
-                None => find_static_oid(column.data_type),
+                None => find_result_oid(column, schema),
             },
             type_modifier: column.data_type.get_modifier(),
             origin,
@@ -403,6 +403,15 @@ pub(crate) fn translate_single_statement(
         ..Translation::default()
     };
     Ok((translation, result_columns))
+}
+
+/// As in PostgreSQL, a domain is described by its base type, and an array of a domain by its own type.
+fn find_result_oid(column: &schema::Column, schema: Schema<'_>) -> TypeOid {
+    // A statement that an earlier writer has described would fail after a handoff.
+    let is_described = || schema.get_source().get_cluster_version() >= ClusterVersion(7);
+    (column.domain_oid)
+        .filter(|it| matches!(split_user_oid(*it), Some((_, true))) && is_described())
+        .unwrap_or_else(|| find_static_oid(column.data_type))
 }
 
 /// Returns [`TypeOid::UNSPECIFIED`] if only the values have types.

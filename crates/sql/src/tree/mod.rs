@@ -54,6 +54,8 @@ pub(crate) struct Expression {
     pub data_type: Type,
     /// A domain or its array type. `data_type` is then the base type or its array.
     pub domain_oid: Option<TypeOid>,
+    /// It had the type `name` before a cast to another string type, and keeps the `"C"` collation of that.
+    pub is_coerced_name: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -290,6 +292,7 @@ impl Expression {
             operands,
             data_type,
             domain_oid: None,
+            is_coerced_name: false,
         }
     }
 

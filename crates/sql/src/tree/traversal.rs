@@ -1,6 +1,6 @@
 //! Visits the expressions of a tree, including those of its subqueries.
 
-use tenure_sql_core::builtins::Volatility;
+use tenure_sql_core::builtins::{DataAccess, Volatility};
 
 use super::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, SourceId, Window};
 
@@ -67,6 +67,19 @@ impl Expression {
     /// Returns whether the number or the order of its evaluations can be observed.
     pub fn has_side_effect(&self) -> bool {
         self.contains(|part| matches!(&part.kind, ExpressionKind::Call(it) if it.has_side_effect()))
+    }
+
+    /// Returns whether a further evaluation has an effect that the client or a later statement can see.
+    pub fn may_write(&self) -> bool {
+        self.contains(|part| part.get_own_data_access() == DataAccess::Write)
+    }
+
+    /// Ignores the calls in its operands.
+    pub fn get_own_data_access(&self) -> DataAccess {
+        match &self.kind {
+            ExpressionKind::Call(routine) => routine.get_data_access(),
+            _ => DataAccess::None,
+        }
     }
 
     /// Returns the conditions that `AND` joins at the top of this one.

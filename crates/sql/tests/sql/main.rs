@@ -8,6 +8,7 @@ mod database;
 mod definitions;
 mod dialect;
 mod errors;
+mod import_order;
 mod inference;
 mod key_actions;
 mod key_events;

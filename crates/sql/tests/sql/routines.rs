@@ -30,10 +30,10 @@ fn sqlites_functions_give_sqlites_values() {
         strftime('%s', at) - 60; unixepoch(at) % 60; julianday(at) > 2460400; timediff(at, '2024-01-01')
         at > datetime('2024-03-01', '-1 day'); datetime(1714979289, 'unixepoch'); date(2460000)
         json_extract(j, '$.a[1]') + 1; json_extract(j, '$.a', '$.b'); json_type(j); json_valid(s); json_quote(s)
-        json_array_length(j, '$.a'); json_object('n', n, 'a', json_array(s, 1.5)); json_object('a', json('[1]'))
-        json_set(j, '$.b', n); json_remove(j, '$.a[0]'); json_patch(j, '{"a": null}'); json_array(n) = '[2]'
-        json_object('a', n) ->> '$.a'; '{"a": [5]}' -> '$.a' ->> '$[0]'; length(json_array(n)); json_array(n) LIKE '[-%'
-        json_group_array(n); coalesce(json_group_object(x, n), '{}'); json(jsonb_array(n)); count(DISTINCT json_array(n))"#;
+        json_array_length(j, '$.a'); json_object('n', n, 'a', json(jsonb_array(s, 1.5))); json_object('a', json('[1]'))
+        json_set(j, '$.b', n); json_remove(j, '$.a[0]'); json_patch(j, '{"a": null}'); json(jsonb_array(n)) = '[2]'
+        json_object('a', n) ->> '$.a'; '{"a": [5]}' -> '$.a' ->> '$[0]'; length(json(jsonb_array(n))); json(jsonb_array(n)) LIKE '[-%'
+        json_group_array(n); coalesce(json_group_object(x, n), '{}'); json(jsonb_array(n)); count(DISTINCT json(jsonb_array(n)))"#;
     let (database, reference) = (Database::new(SCHEMA), Connection::open_in_memory().unwrap());
     reference.execute_batch(SCHEMA).unwrap();
     let expressions = EXPRESSIONS

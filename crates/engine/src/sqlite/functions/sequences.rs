@@ -1,14 +1,14 @@
 //! Implements the functions of [`tenure_sql::sequence_calls`].
 
 use rusqlite::functions::{Context, FunctionFlags};
-use rusqlite::types::ValueRef;
+use rusqlite::types::{Null, ValueRef};
 use rusqlite::{Connection, Error};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::task::create_stop_error;
 use tenure_sql::schema::Namespace;
 use tenure_sql::sequence_calls::{
-    COUNTER_NAME_PREFIX, CURRENT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION,
-    SET_VALUE_FUNCTION, SequenceTarget,
+    BUFFER_ROWS_FUNCTION, COUNTER_NAME_PREFIX, CURRENT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION,
+    DEFER_ID_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION, SequenceTarget,
 };
 
 use super::encode_error;
@@ -51,6 +51,17 @@ pub fn register_sequence_functions(connection: &Connection) -> rusqlite::Result<
             .map(Some)
         })?;
     }
+    connection.create_scalar_function(DEFER_ID_FUNCTION, 1, flags, |context| {
+        load_arguments(context)?;
+        let table = context.get_raw(0).as_str()?;
+        with_sequences(|statement, _| statement.read_order.defer_id(table)).map(|()| Null)
+    })?;
+    connection.create_scalar_function(BUFFER_ROWS_FUNCTION, 1, flags, |context| {
+        if context.get::<i64>(0)? > 1 {
+            with_sequences(|statement, _| statement.read_order.record_buffered_rows())?;
+        }
+        Ok(true)
+    })?;
     connection.create_scalar_function(CURRENT_VALUE_FUNCTION, 0, flags, |_| {
         find_current_value(None, "lastval")
     })
@@ -260,9 +271,10 @@ fn find_current_value(row: Option<SequenceRow<'_>>, description: &str) -> rusqli
     let use_count =
         with_current_task(|task| task.environment.state.get().sequence_use_count).unwrap_or(0);
     with_sequences(|statement, sequences| {
-        statement.record_read(sequences, row);
-        statement.find_current_value(sequences, row, use_count)
+        statement.check_read(sequences, row)?;
+        Ok(statement.find_current_value(sequences, row, use_count))
     })?
+    .map_err(encode_error)?
     .ok_or_else(|| {
         create_error(
             SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,

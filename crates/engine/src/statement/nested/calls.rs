@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::coroutine::has_stack_for_routine;
 use tenure_sql::routines::{
-    BindingCheck, RoutineDefinition, RoutineRunner, RowSet, TriggerCall, TriggerOperation,
+    BindingCheck, Callee, RoutineDefinition, RoutineRunner, RowSet, TriggerCall, TriggerOperation,
     TriggerOutcome,
 };
 use tenure_sql::{AdvisoryCall, Value};
@@ -28,7 +28,7 @@ pub(super) fn check_stack() -> Result<()> {
 impl RoutineRunner for NestedRunner<'_> {
     fn call_routine(
         &mut self,
-        oid: u32,
+        callee: Callee,
         arguments: &[Value<'_>],
         expands_result: bool,
     ) -> Result<RowSet> {
@@ -37,7 +37,7 @@ impl RoutineRunner for NestedRunner<'_> {
         let caller_count = self.callers.len();
         self.callers.extend(self.statement.plan.clone());
         let result = run_with_counters(&self.context.task, || {
-            tenure_plpgsql::call_routine(self, oid, arguments, expands_result)
+            tenure_plpgsql::call_routine(self, callee, arguments, expands_result)
         });
         self.callers.truncate(caller_count);
         result

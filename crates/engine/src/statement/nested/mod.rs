@@ -113,6 +113,12 @@ impl<'a> NestedRunner<'a> {
         connection: &'a mut Connection,
         permission: Option<WritePermission>,
     ) -> Self {
+        context
+            .task
+            .environment
+            .nested
+            .borrow_mut()
+            .exported_addresses = Default::default();
         Self {
             context,
             connection,
@@ -300,12 +306,8 @@ impl<'a> NestedRunner<'a> {
         }
         let (handle, is_row_change) = (self.connection.handle.clone(), plan.is_row_change());
         let last_rowid = handle.get_last_insert_rowid();
-        let outer_reads = task
-            .environment
-            .sequences
-            .borrow_mut()
-            .as_mut()
-            .map(|it| it.replace_early_reads(Default::default()));
+        let sequences = &task.environment.sequences;
+        (sequences.borrow_mut().iter_mut()).for_each(|it| it.read_order.enter_nested_statement());
         let (context, lsn, mut clause_state) = (self.context, self.connection.view.get_lsn(), None);
         let run_main = || {
             let result;
@@ -326,12 +328,7 @@ impl<'a> NestedRunner<'a> {
         };
         let result = result.and_then(|it| self.run_postponed_scripts().map(|()| it));
         handle.set_last_insert_rowid(last_rowid);
-        task.environment
-            .sequences
-            .borrow_mut()
-            .iter_mut()
-            .zip(outer_reads)
-            .for_each(|(it, reads)| drop(it.replace_early_reads(reads)));
+        (sequences.borrow_mut().iter_mut()).for_each(|it| it.read_order.leave_nested_statement());
         if translation.needs_write_lock || translation.locks.tables.is_some() {
             self.check_snapshot_after_locks(lock_position)?;
         }

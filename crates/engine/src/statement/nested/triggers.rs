@@ -104,6 +104,12 @@ impl NestedRunner<'_> {
     ) -> Result<TriggerOutcome> {
         check_stack()?;
         self.reset_poll_detection();
+        if trigger.definition.timing == TriggerTiming::After {
+            let mut sequences = self.context.task.environment.sequences.borrow_mut();
+            sequences
+                .iter_mut()
+                .for_each(|it| it.read_order.restore_order());
+        }
         let copy_row =
             |values: &[Value<'_>]| Row::from_iter(values.iter().map(|it| it.clone().into_owned()));
         let [old_values, new_values] = trigger.split_rows(call)?;

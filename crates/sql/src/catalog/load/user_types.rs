@@ -7,7 +7,7 @@ use tenure_sql_core::errors::is_source_error;
 use tenure_sql_core::routines::calls::iter_routine_ids;
 use tenure_sql_core::types::{
     ARRAY_TYPE_OFFSET, Domain, FIRST_USER_OID, ROW_TYPE_OFFSET, TypeBody, UserType,
-    format_bound_qualifier,
+    format_bound_qualifier, list_dropped_numbers,
 };
 
 use super::{Loader, PARSING_COST};
@@ -44,6 +44,7 @@ impl Loader<'_> {
                     .iter()
                     .map(|it| ColumnEntry::new(&it.name, it.data_type))
                     .collect();
+                self.catalog.relations[index].dropped_numbers = list_dropped_numbers(fields);
                 kind = TypeKind::Row { relation_oid };
             }
             let (name, array_oid) = (user_type.name.clone(), relation_oid + ARRAY_TYPE_OFFSET);

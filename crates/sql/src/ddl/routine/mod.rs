@@ -66,6 +66,7 @@ pub(super) fn create_routine(
     };
     let mut definition = resolve_definition(syntax, script.session_schema)?;
     let namespace = move_to_schema(&mut definition, &schema_name, script.schema)?;
+    definition.check_temp_relations(script.schema)?;
     definition.qualify_names(script.schema)?;
     let json = encode_definition(&definition);
     // An invalid body is reported before anything calls it.

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::errors::{create_unsupported_error, render_unsupported_error};
 use tenure_sql_core::identifier::{Identifier, LookupName};
 use tenure_sql_core::types::Type;
 use tenure_sql_core::violation_messages::format_existing_violation;
@@ -143,8 +143,16 @@ impl TableEditor<'_, '_> {
             false => self.check_new_name(&constraint.name, constraint.get_key().is_some())?,
         }
         // SQLite skips a check when an `UPDATE` changes none of its columns, so it must always hold.
-        if checks_rows || constraint.get_foreign_key().is_none() {
-            self.validate_constraint(&constraint);
+        match &constraint.kind {
+            _ if checks_rows => self.validate_constraint(&constraint),
+            ConstraintKind::Check { condition, .. } => {
+                let error = render_unsupported_error(
+                    "a NOT VALID check that an existing row violates",
+                    "Correct those rows first, or use a trigger.",
+                );
+                self.fail_for_rows(&format!("NOT ({})", condition.sql), &error);
+            }
+            _ => {}
         }
         // A separate index spares an existing table the rebuild that a key in its definition needs.
         match self.current.table.convert_to_index(&constraint) {

@@ -282,8 +282,13 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
 
     /// Fails the statement if a row, which `violation` may call `checked`, satisfies `violation`.
     fn validate_rows(&mut self, violation: &str, state: SqlState, message: &str) {
+        self.fail_for_rows(violation, &render_error(state, message));
+    }
+
+    /// Evaluates the SQLite expression `error` if a stored row satisfies `violation`.
+    fn fail_for_rows(&mut self, violation: &str, error: &str) {
         if self.stored.is_some() {
-            let (table, error) = (self.get_qualified_name(), render_error(state, message));
+            let table = self.get_qualified_name();
             self.validations.push(format!(
                 "SELECT {error} FROM {table} AS checked WHERE {violation}"
             ));

@@ -1,12 +1,14 @@
 //! Renames a table or a column. SQLite updates every definition, except the sources in its markers.
 
 use tenure_protocol::SqlError;
+use tenure_sql_core::errors::create_unsupported_error;
 use tenure_sql_core::identifier::Identifier;
 use tenure_sql_core::quoting::{format_name, quote_name};
 
 use super::TableEditor;
 use super::column_operands::replace_operand;
 use crate::bound_source::{BoundSource, RelationRename};
+use crate::compile::compile_stored_query;
 use crate::ddl::dependencies::list_dependents;
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::routine::check_standard_bodies;
@@ -108,6 +110,17 @@ fn update_view_sources(
                 column_index,
                 new_name,
             })?;
+        }
+        if let (Some(source), None) = (&source, &view.query.source)
+            && compile_stored_query(source, Some(object.namespace), script.schema)
+                .is_ok_and(|it| it.has_aliased_whole_row)
+        {
+            return Err(create_unsupported_error(
+                &format!(
+                    "a rename under {object}, which has the whole row of a table with column aliases,"
+                ),
+                "Replace that view first, and omit the column aliases.",
+            ));
         }
         if source.is_some() || !view.used_columns.is_empty() {
             script.edit_definition(

@@ -1,6 +1,6 @@
 //! The attributes of a composite type.
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::errors::create_unsupported_error;
 use tenure_sql_core::types::{Field, TypeBody, UserType};
 
@@ -9,6 +9,7 @@ use crate::ddl::drop::accept_cascade;
 use crate::ddl::names::create_missing_error;
 use crate::ddl::routine::check_no_stored_result;
 use crate::ddl::script::Script;
+use crate::schema::Schema;
 use crate::schema::definition::Parser;
 
 /// Consumes what follows the opening parenthesis.
@@ -46,7 +47,9 @@ pub(super) fn alter_fields(
     user_type: &UserType,
     fields: &mut Vec<Field>,
 ) -> Result<(), SqlError> {
-    parser.take_list(|parser| apply_action(parser, fields).map(|()| accept_cascade(parser)))?;
+    parser.take_list(|parser| {
+        apply_action(parser, fields, script.schema).map(|()| accept_cascade(parser))
+    })?;
     check_distinct_names(fields)?;
     if fields
         .iter()
@@ -69,7 +72,11 @@ pub(super) fn alter_fields(
     }
 }
 
-fn apply_action(parser: &mut Parser<'_>, fields: &mut Vec<Field>) -> Result<(), SqlError> {
+fn apply_action(
+    parser: &mut Parser<'_>,
+    fields: &mut Vec<Field>,
+    schema: Schema<'_>,
+) -> Result<(), SqlError> {
     let action = parser.take_phrase(&["ADD", "DROP", "ALTER", "RENAME"])?;
     parser.expect("ATTRIBUTE")?;
     if action == "ADD" {
@@ -90,7 +97,10 @@ fn apply_action(parser: &mut Parser<'_>, fields: &mut Vec<Field>) -> Result<(), 
                 &name,
             ));
         }
-        ("DROP", Some(index)) => drop(fields.remove(index)),
+        ("DROP", Some(index)) => {
+            schema.require_version(ClusterVersion(7), "DROP ATTRIBUTE")?;
+            drop_field(fields, index)?
+        }
         ("RENAME", Some(index)) => {
             fields[index].name = parser
                 .expect("TO")
@@ -102,5 +112,23 @@ fn apply_action(parser: &mut Parser<'_>, fields: &mut Vec<Field>) -> Result<(), 
             fields[index].data_type = parser.take_component_type()?;
         }
     }
+    Ok(())
+}
+
+/// A neighbor of the field at `index` records the numbers that it leaves unused.
+fn drop_field(fields: &mut Vec<Field>, index: usize) -> Result<(), SqlError> {
+    let [before, after] = fields.remove(index).dropped_counts.unwrap_or_default();
+    let is_last = index == fields.len();
+    let Some(neighbor) = (index.checked_sub(is_last.into())).map(|it| &mut fields[it]) else {
+        return Err(create_unsupported_error(
+            "dropping the only attribute of a type",
+            "Add the next attribute first, or create the type again.",
+        ));
+    };
+    let count = &mut neighbor.dropped_counts.get_or_insert_default()[usize::from(is_last)];
+    *count = count
+        .saturating_add(before)
+        .saturating_add(after)
+        .saturating_add(1);
     Ok(())
 }

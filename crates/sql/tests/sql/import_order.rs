@@ -1,0 +1,85 @@
+//! The order of the crate's modules.
+
+use tenure_import_order::assert_import_order;
+
+/// From the bottom up.
+const LAYERS: &[&str] = &[
+    "pragma",
+    "insert",
+    "parse",
+    "row_source",
+    "schema",
+    "bound_names",
+    "locking",
+    "tree",
+    "routines",
+    "legacy",
+    "generate",
+    "resolve",
+    "optimize",
+    "compile",
+    "bound_source",
+    "catalog",
+    "violations",
+    "ddl",
+    "translate",
+    "template",
+];
+
+/// Each file with a higher module that it imports. Remove entries, and add none.
+const EXCEPTIONS: &[(&str, &str)] = &[
+    ("bound_source/mod.rs", "translate"),
+    ("bound_source/stored_names.rs", "ddl"),
+    ("catalog/bound_text.rs", "ddl"),
+    ("catalog/load.rs", "ddl"),
+    ("ddl/drop.rs", "translate"),
+    ("ddl/index_change.rs", "translate"),
+    ("ddl/script.rs", "translate"),
+    ("generate/queries.rs", "resolve"),
+    ("legacy/column_reads.rs", "generate"),
+    ("legacy/definition_text.rs", "bound_source"),
+    ("legacy/definition_text.rs", "resolve"),
+    ("legacy/dialect_differences.rs", "resolve"),
+    ("legacy/foreign_key_conversion.rs", "ddl"),
+    ("legacy/key_writes.rs", "generate"),
+    ("legacy/time_literals.rs", "bound_source"),
+    ("legacy/time_literals.rs", "resolve"),
+    ("legacy/unique_keys.rs", "ddl"),
+    ("legacy/value_checks.rs", "resolve"),
+    ("locking.rs", "ddl"),
+    ("resolve/changes.rs", "optimize"),
+    ("resolve/domains.rs", "ddl"),
+    ("resolve/locking.rs", "compile"),
+    ("resolve/mod.rs", "optimize"),
+    ("resolve/name_log.rs", "bound_source"),
+    ("resolve/select.rs", "optimize"),
+    ("resolve/set_functions.rs", "optimize"),
+    ("resolve/system_relations.rs", "catalog"),
+    ("routines/bindings.rs", "bound_source"),
+    ("routines/bindings.rs", "resolve"),
+    ("routines/bindings.rs", "translate"),
+    ("routines/nested.rs", "resolve"),
+    ("routines/nested.rs", "translate"),
+    ("routines/steps.rs", "resolve"),
+    ("routines/steps.rs", "translate"),
+    ("row_source.rs", "catalog"),
+    ("row_source.rs", "routines"),
+    ("schema/constraint_mode.rs", "routines"),
+    ("schema/definition/marker.rs", "routines"),
+    ("schema/load.rs", "legacy"),
+    ("schema/load.rs", "routines"),
+    ("schema/mod.rs", "legacy"),
+    ("schema/mod.rs", "routines"),
+    ("schema/outdated.rs", "ddl"),
+    ("schema/outdated.rs", "routines"),
+    ("schema/stored_catalog/directory.rs", "routines"),
+    ("schema/stored_catalog/high_water_mark.rs", "ddl"),
+    ("schema/stored_catalog/members.rs", "routines"),
+    ("schema/temp_uses.rs", "resolve"),
+    ("translate/mod.rs", "template"),
+];
+
+#[test]
+fn modules_import_only_lower_ones() {
+    assert_import_order(LAYERS, EXCEPTIONS);
+}
