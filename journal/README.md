@@ -823,6 +823,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A rename under a large view held its writer's thread](bugs/shared-resources/rename-holds-the-thread.md)
 - [Parsed routines did not count](bugs/shared-resources/routine-programs.md)
 - [Values outside variables did not count in routines](bugs/shared-resources/routine-values.md)
+- [Above its size limit, a database could not drop a column or a key](bugs/shared-resources/size-limit-refuses-drops.md)
 - [One database's regular expressions delayed another's for minutes](bugs/shared-resources/slow-function-queue.md)
 - [A sort of small rows slept for a light neighbour](bugs/shared-resources/sort-sleeps-for-neighbour.md)
 - [One call of SQLite stalled or ended a compute node](bugs/shared-resources/sqlite-calls-without-yield.md)

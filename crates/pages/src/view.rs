@@ -71,6 +71,8 @@ pub struct PageView {
     added_page_count: Cell<usize>,
     /// Present from the first write of an overlay, if its task has a limit.
     size_limit: Cell<Option<SizeLimit>>,
+    /// The number of pages in use at [`Self::begin_removal`].
+    removal_start: Cell<Option<u64>>,
     overlay_reservation: RefCell<Option<Reservation>>,
     /// Present with [`Access::Transaction`].
     snapshot: RefCell<Option<Rc<Snapshot>>>,
@@ -100,6 +102,7 @@ impl PageView {
             spilled_overlay: RefCell::default(),
             added_page_count: Cell::new(0),
             size_limit: Cell::new(None),
+            removal_start: Cell::new(None),
             overlay_reservation: RefCell::default(),
             snapshot: RefCell::default(),
             base_lsn: Cell::new(None),
@@ -625,6 +628,7 @@ impl File for PageView {
     fn end_write(&self) {
         self.added_page_count.set(0);
         self.size_limit.set(None);
+        self.removal_start.set(None);
         self.overlay_reservation.take();
         self.overlay.take();
         if let Some(spilled) = self.spilled_overlay.take() {

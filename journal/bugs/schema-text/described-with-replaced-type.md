@@ -14,7 +14,7 @@ description that has an inferred parameter type.
 **Failed attempt.** Describing a query at an old snapshot with the head's types. A tester of locks (a model) showed that `x = $1` then missed its row after `real` became
 `float8`, and found another after `numeric` became `int`. A driver that parses the statement again had its bytes decoded as the old type. That was undone.
 
-**Left.** Such a query keeps the old types, like one that was prepared just before the change: `known_issue_query_at_an_old_snapshot_has_the_new_parameter_type`.
+**Left.** Such a query keeps the old types, like one that was prepared just before the change: `query_at_an_old_snapshot_has_the_new_parameter_type`.
 No type is right both for the snapshot and for later transactions, and a read-only transaction never gets `40001`.
 
 **Rejected.** Checking a shared description at its first execution, when the driver has already kept the types.
@@ -23,3 +23,5 @@ No type is right both for the snapshot and for later transactions, and a read-on
 types that it prepares. Sharing had [gained 2 to 6%](../../decisions/engine/request-cpu.md#sharing-descriptions) of the peak rate.
 
 **Tests.** `write_is_described_with_no_replaced_parameter_type` and `shared_description_has_no_replaced_parameter_type`.
+
+**Closed after 92af5969.** Describing such a query gets `0A000`. A cast of the parameter avoids that, since its type is then the same at both states.

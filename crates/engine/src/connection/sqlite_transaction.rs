@@ -60,6 +60,7 @@ impl Connection {
     /// Precedes a statement that writes.
     pub fn begin_statement(&mut self) -> Result<(), SqlError> {
         self.check_kept_writes()?;
+        self.view.finish_removal()?;
         if self.handle.is_autocommit() {
             // SQLite can report an interrupt after `BEGIN` has taken effect.
             self.savepoints.statement = Some(StatementScope::Transaction);

@@ -10,6 +10,7 @@ use tenure_pages::Snapshot;
 use tenure_protocol::statement::{Execution, Settings, TypeOid};
 use tenure_protocol::{IsolationLevel, SqlError, SqlState};
 use tenure_sql::SearchPath;
+use tenure_sql::errors::create_unsupported_error;
 use tenure_sql::schema::{DefinitionSet, DefinitionUse};
 use tenure_transaction::{KeyRange, TreeId};
 
@@ -30,9 +31,12 @@ pub fn has_outdated_schema(scope: &TransactionScope<'_>) -> bool {
 
 /// Returns whether the transaction may write, and another has changed the schema since its snapshot.
 pub fn precedes_schema_change(scope: &TransactionScope<'_>) -> bool {
+    !scope.transaction.is_read_only && has_older_schema(scope)
+}
+
+fn has_older_schema(scope: &TransactionScope<'_>) -> bool {
     let transaction = &*scope.transaction;
-    !transaction.is_read_only
-        && transaction.page_writes.is_none()
+    transaction.page_writes.is_none()
         && (transaction.snapshot.as_ref()).is_some_and(|it| {
             it.get_version().schema_lsn != scope.context.shared.store.get_head().schema_lsn
         })
@@ -81,8 +85,8 @@ pub async fn check_definitions(
     Ok(())
 }
 
-/// Fails if `plan`, which is that of `sql`, is a write whose parameters have other types at the head. A driver keeps
-/// the types for its retry and beyond, and converts its values to them. A query needs those of its snapshot.
+/// Fails if the parameters of `plan`, which is that of `sql`, have other types at the head. A driver keeps the types
+/// beyond the transaction and converts its values to them, but the statement needs those of its snapshot.
 pub async fn check_parameter_types(
     scope: &mut TransactionScope<'_>,
     (sql, declared_types, settings): (&[u8], &[TypeOid], &Settings),
@@ -90,7 +94,8 @@ pub async fn check_parameter_types(
 ) -> Result<(), SqlError> {
     let has_write_step =
         (plan.translation.nested_use.as_ref()).is_some_and(|it| !it.steps.is_empty());
-    if !precedes_schema_change(scope) || !plan.is_row_change() && !has_write_step {
+    let is_write = plan.is_row_change() || has_write_step;
+    if !has_older_schema(scope) || is_write && scope.transaction.is_read_only {
         return Ok(());
     }
     let old_types = plan.translation.describe_parameters();
@@ -99,7 +104,12 @@ pub async fn check_parameter_types(
         return Ok(());
     }
     match find_head_parameter_types(scope, (sql, declared_types, settings)).await? {
-        Some(types) if types != old_types => Err(create_schema_change_error()),
+        Some(types) if types != old_types && is_write => Err(create_schema_change_error()),
+        // A transaction that only reads gets no serialization failure.
+        Some(types) if types != old_types => Err(create_unsupported_error(
+            "preparing a query whose parameters have changed their types since the transaction's snapshot",
+            "Prepare it in a new transaction, or cast the parameters.",
+        )),
         // The execution reports what else has changed.
         _ => Ok(()),
     }

@@ -94,6 +94,9 @@ pub fn run_write(
             }
         })
     };
+    if translation.is_removal {
+        runner.connection.view.begin_removal()?;
+    }
     let returned =
         handle.collect_deferred_checks(checks, || match &translation.constraint_mode {
             Some(mode) => {

@@ -8,7 +8,6 @@ use std::time::Duration;
 use rusqlite::ffi;
 use rusqlite::types::ValueRef;
 use tenure_pages::Storage;
-use tenure_protocol::ClusterVersion;
 use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};

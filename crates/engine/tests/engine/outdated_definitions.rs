@@ -173,6 +173,7 @@ async fn write_is_described_with_no_replaced_parameter_type() {
         Ok(oid::NUMERIC),
         Err(SqlState::SERIALIZATION_FAILURE),
     );
+    let refusal = Err(SqlState::FEATURE_NOT_SUPPORTED);
     let (insert, query) = ("INSERT INTO t VALUES ($1)", "SELECT 1 FROM t WHERE x = $1");
     let (retype, other_change) = (
         "ALTER TABLE t ALTER x TYPE numeric",
@@ -185,9 +186,9 @@ async fn write_is_described_with_no_replaced_parameter_type() {
         (Serializable, retype, insert, new),
         (Serializable, retype, query, new),
         (Serializable, retype_and_write, insert, conflict),
-        (Serializable, retype_and_write, query, old),
+        (Serializable, retype_and_write, query, refusal),
         (RepeatableRead, retype, insert, conflict),
-        (RepeatableRead, retype, query, old),
+        (RepeatableRead, retype, query, refusal),
         (RepeatableRead, retype, nested_write, conflict),
         (RepeatableRead, other_change, insert, old),
         (RepeatableRead, "DROP TABLE t", insert, old),
@@ -204,7 +205,7 @@ async fn write_is_described_with_no_replaced_parameter_type() {
         // Its definition has read the schema, so the transaction cannot move to the head.
         let expected = match (level, start.starts_with("BEGIN;;")) {
             (Serializable, true) if sql == insert => conflict,
-            (Serializable, true) => old,
+            (Serializable, true) => refusal,
             _ => expected,
         };
         let fixture = Fixture::create("CREATE TABLE t (x real);; CREATE TABLE log (n int)").await;
@@ -228,10 +229,9 @@ async fn write_is_described_with_no_replaced_parameter_type() {
     }
 }
 
-/// The driver keeps the old type beyond the transaction. With the new one, the query would miss rows of its snapshot.
+/// The driver would keep the old type beyond the transaction. With the new one, the query would miss rows of its snapshot.
 #[tokio::test]
-#[should_panic(expected = "left: [TypeOid(23)]")]
-async fn known_issue_query_at_an_old_snapshot_has_the_new_parameter_type() {
+async fn query_at_an_old_snapshot_needs_a_cast_for_a_parameter_whose_type_has_changed() {
     let fixture = Fixture::create("CREATE TABLE t AS SELECT 1 AS x").await;
     let [mut client, mut other] = fixture.connect();
     client.state.isolation.database = IsolationLevel::RepeatableRead;
@@ -241,7 +241,7 @@ async fn known_issue_query_at_an_old_snapshot_has_the_new_parameter_type() {
     other
         .query("ALTER TABLE t ALTER x TYPE numeric USING x + 0.5")
         .await;
-    let step = create_describe_step("SELECT n FROM t, kept WHERE x = $1");
+    let step = create_describe_step("SELECT n FROM t, kept WHERE x = $1::numeric");
     let reply = client.send_steps(vec![step]).await.reply;
     let Some(Output::Description(description)) = reply.outputs.first() else {
         panic!("{reply:?}");
@@ -252,6 +252,12 @@ async fn known_issue_query_at_an_old_snapshot_has_the_new_parameter_type() {
             .query("SELECT x, count(*) FROM t, kept GROUP BY x")
             .await,
         ["1|3"]
+    );
+    let step = create_describe_step("SELECT n FROM t, kept WHERE x = $1");
+    let error = client.send_steps(vec![step]).await.reply.error;
+    assert_eq!(
+        error.map(|it| it.state),
+        Some(SqlState::FEATURE_NOT_SUPPORTED)
     );
 }
 

@@ -39,3 +39,34 @@ async fn delete_does_not_exempt_the_other_writes_of_its_transaction() {
         assert_eq!(client.query_outcome(&sql).await, "53100", "{write}");
     }
 }
+
+#[tokio::test]
+async fn columns_and_keys_are_dropped_above_the_size_limit() {
+    let setup = "CREATE TABLE t (id serial PRIMARY KEY, code int UNIQUE, body text, preview text);;
+        INSERT INTO t (code, body, preview) SELECT i, repeat('b', 900), repeat('p', 900) FROM generate_series(1, 2000) i";
+    let insert = "INSERT INTO t (body) SELECT repeat('b', 900) FROM generate_series(1, 3000)";
+    for change in ["DROP preview", "DROP CONSTRAINT t_code_key", "DROP code"] {
+        for (sql, expected) in [
+            (format!("ALTER TABLE t {change}"), "ok"),
+            (
+                format!("BEGIN;; ALTER TABLE t {change};; DELETE FROM t WHERE id = 1;; COMMIT"),
+                "ok",
+            ),
+            (
+                format!("BEGIN;; ALTER TABLE t {change};; {insert};; COMMIT"),
+                "53100",
+            ),
+            (
+                format!(
+                    "ALTER TABLE t {change}, ADD copy text GENERATED ALWAYS AS (body || body) STORED"
+                ),
+                "53100",
+            ),
+        ] {
+            let fixture = Fixture::create(setup).await;
+            fixture.database.set_max_size_bytes(Some(1));
+            let [mut client] = fixture.connect();
+            assert_eq!(client.query_outcome(&sql).await, expected, "{sql}");
+        }
+    }
+}

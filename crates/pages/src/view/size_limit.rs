@@ -32,6 +32,24 @@ impl SizeLimit {
 }
 
 impl PageView {
+    /// Precedes a statement that only drops parts of a table. It may copy that table, and may end with a few more pages.
+    pub fn begin_removal(&self) -> Result<(), SqlError> {
+        self.removal_start.set(Some(self.count_used_pages()?));
+        Ok(())
+    }
+
+    /// Exempts the growth since [`Self::begin_removal`]. The pages of that statement must have been written.
+    pub fn finish_removal(&self) -> Result<(), SqlError> {
+        if let (Some(initial_count), Some(mut limit)) =
+            (self.removal_start.take(), self.size_limit.get())
+        {
+            let growth = self.count_used_pages()?.saturating_sub(initial_count);
+            limit.max_used_page_count += growth.min(MAX_TRANSIENT_PAGE_COUNT);
+            self.size_limit.set(Some(limit));
+        }
+        Ok(())
+    }
+
     /// Precedes the write of page `number`, and stops a statement that is far beyond the limit.
     pub(super) fn check_growth(&self, number: PageNumber) -> Result<(), SqlError> {
         if self.added_page_count.get() == 0
@@ -49,7 +67,9 @@ impl PageView {
         }
         match self.size_limit.get() {
             Some(limit) if number > self.version.get().page_count => {
-                limit.check_page_count(u64::from(number).saturating_sub(MAX_TRANSIENT_PAGE_COUNT))
+                let transient_count =
+                    MAX_TRANSIENT_PAGE_COUNT + self.removal_start.get().unwrap_or(0);
+                limit.check_page_count(u64::from(number).saturating_sub(transient_count))
             }
             _ => Ok(()),
         }
@@ -57,6 +77,7 @@ impl PageView {
 
     /// Precedes the commit of the overlay.
     pub(super) fn check_final_size(&self) -> Result<(), SqlError> {
+        self.finish_removal()?;
         match self.size_limit.get() {
             Some(limit) => limit.check_page_count(self.count_used_pages()?),
             None => Ok(()),

@@ -66,11 +66,14 @@ pub(crate) const COMMANDS: [&str; 10] = [
 ];
 
 /// The script is valid until the schema changes.
-pub(crate) fn translate_definition(sql: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
+pub(crate) fn translate_definition<'a>(
+    sql: &str,
+    schema: Schema<'a>,
+) -> Result<Script<'a>, SqlError> {
     refuse_json_array(sql)?;
     let mut script = build_script(&mut Parser::for_session(sql, schema), schema)?;
     routine::add_binding_check(&mut script, sql)?;
-    script.into_statements()
+    Ok(script)
 }
 
 /// In a stored source, the name denotes SQLite's function, whose results differ from those of PostgreSQL's constructor.

@@ -124,6 +124,8 @@ pub(crate) struct Script<'a> {
     pub replaced_routine: Option<u32>,
     /// It adds, drops and renames nothing that a statement can name, and changes no column's type.
     pub keeps_bindings: bool,
+    /// The statement only drops columns and constraints.
+    pub is_removal: bool,
 }
 
 impl<'a> Script<'a> {
@@ -147,6 +149,7 @@ impl<'a> Script<'a> {
             dropped_types: Vec::new(),
             replaced_routine: None,
             keeps_bindings: false,
+            is_removal: false,
         }
     }
 

@@ -77,6 +77,8 @@ pub struct Translation {
     pub written_table: Option<(Namespace, String)>,
     /// The statement is DDL, even if it turns out to change nothing.
     pub is_definition: bool,
+    /// It is an `ALTER TABLE` that only drops columns and constraints.
+    pub is_removal: bool,
     pub parameter_source: ParameterSource,
     /// For a template, the length of the text before each literal.
     pub(crate) gap_lengths: Vec<usize>,
@@ -184,6 +186,7 @@ fn translate_command(
     if is_syntax_check {
         return check_syntax(sql, schema).map(|()| Translation::default());
     }
+    let mut is_removal = false;
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
         Some(command) if command.is_any(DATA_COMMANDS) || command.matches_text("CALL") => {
@@ -225,7 +228,11 @@ fn translate_command(
             b"listen" | b"unlisten" | b"notify" => return translate_channel_command(sql, schema),
             b"do" => return translate_block(&mut cursor),
             b"pragma" => (vec![sql.to_string()], ResultShape::Pragma),
-            _ => (translate_definition(sql, schema)?, ResultShape::default()),
+            _ => {
+                let script = translate_definition(sql, schema)?;
+                is_removal = script.is_removal;
+                (script.into_statements()?, ResultShape::default())
+            }
         },
     };
     Ok(Translation {
@@ -233,6 +240,7 @@ fn translate_command(
         parameter_types: declared_types.to_vec(),
         result_shape,
         is_definition,
+        is_removal,
         ..Translation::default()
     })
 }

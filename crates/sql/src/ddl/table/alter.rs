@@ -153,6 +153,7 @@ pub(in crate::ddl) fn alter_table(
         }
         TableChange::Actions(actions) => actions,
     };
+    script.is_removal = actions.iter().all(|it| matches!(it, Action::Drop { .. }));
     script.keeps_bindings = actions.iter().all(|action| {
         matches!(
             action,
