@@ -13,6 +13,9 @@
 | A serializable `SKIP LOCKED` cursor omitted an updated row | It is stale, as without `SKIP LOCKED`, unless it was deleted | Any changed row. That failed a worker whose next job another had finished |
 | `TRUNCATE`, `DROP TABLE` or a rewrite succeeded under an own cursor | A schema change that writes one of its trees gets `55006` | Every portal. A gateway keeps the unnamed one open across a simple query, where PostgreSQL closes it, so asyncpg's `fetchval` would fail a later `TRUNCATE` |
 
+The last guard first had two false refusals, from cursors that a gateway forgets without closing them: one in a failed request, and a declared unnamed portal
+before a simple query. A rollback to a savepoint now closes the first kind, and the gateway the second.
+
 **Cost.** A cursor that starts at its first fetch now postpones a handoff until then at every isolation level, not only under `READ COMMITTED`.
 
 **Still open.** Under `READ COMMITTED`, a cursor with a locking clause and a volatile call has the rows as of its first fetch. The check of its reads would also

@@ -21,6 +21,9 @@ A cursor from 92af5969 has no checksum. It is translated for version 6, and gets
 `EXPLAIN QUERY PLAN` for plans that fdb380dc ordered differently, which would have failed cursors from 92af5969 for no reason.
 One change of order is not tied to the version: a query with `ctid` can now use a covering index. Such a cursor fails.
 
+**A false mismatch.** `changes()`, `total_changes()` and `last_insert_rowid()` had the values of each row's fetch, and those of the query's start
+when it was repeated. A test of every value that no snapshot fixes showed that as a `40001` after a handoff. They now always have those of the start.
+
 **Not tested.** No plan differs between versions 6 and 7 yet, so no test reaches a match after a mismatch.
 
 **Also found.** A declared query was never closed before its first fetch, since its `CloseCursor` looks like the one that ends its declaration.

@@ -32,7 +32,7 @@ const MAX_CACHED_PLAN_COUNT: usize = 4096;
 const MAX_CACHED_SQL_SIZE: usize = 1 << 20;
 /// A short query of a large view compiles to hundreds of kilobytes, so the limits above do not bound this.
 const MAX_CACHED_PROGRAM_SIZE: usize = 64 << 20;
-/// The same while the database or the node has no spare memory, or its plans exceed their allowance.
+/// The limit on those programs while the database or the node has no spare memory, or its plans exceed their allowance.
 const LOW_MEMORY_PROGRAM_SIZE: usize = 1 << 20;
 pub(super) const PLANS_PER_DROP: usize = 32;
 

@@ -50,6 +50,7 @@ pub fn declare_portal(scope: &mut TransactionScope<'_>, plan: &Plan, portal: &mu
         trees: plan.list_trees(),
         table_use: plan.table_use.clone(),
         has_reading_call: plan.calls_stable_routine(),
+        savepoint_count: scope.transaction.savepoints.len().into(),
     }));
     portal.awaits_declaring_close = true;
     portal.state = match std::mem::take(&mut portal.state) {
@@ -192,5 +193,14 @@ pub fn close_cursor(scope: &mut TransactionScope<'_>, id: CursorId) {
         portal.id == id && !std::mem::take(&mut portal.awaits_declaring_close)
     };
     let portals = scope.transaction.portals.extract_if(.., is_closed);
+    portals.for_each(|portal| scope.context.shared.close_portal(portal));
+}
+
+/// Follows a rollback to the savepoint at `index`. A gateway forgets a cursor of a failed request without closing it.
+pub fn close_later_declarations(scope: &mut TransactionScope<'_>, index: usize) {
+    let is_later = |portal: &mut Portal| {
+        (portal.tables.as_ref()).is_some_and(|it| it.savepoint_count.get() > index)
+    };
+    let portals = scope.transaction.portals.extract_if(.., is_later);
     portals.for_each(|portal| scope.context.shared.close_portal(portal));
 }

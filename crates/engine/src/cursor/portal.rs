@@ -498,10 +498,9 @@ async fn advance_worker_stream(
         records_reads: scope.create_access_options(true).records_reads,
     };
     task.progress.count_access();
-    let inputs = &task.environment.inputs;
-    std::mem::swap(&mut query.definition.inputs, &mut inputs.borrow_mut());
+    query.definition.swap_inputs(task);
     let part = shared.workers.produce_part(task, &stream, options).await;
-    std::mem::swap(&mut query.definition.inputs, &mut inputs.borrow_mut());
+    query.definition.swap_inputs(task);
     let Some(part) = part? else {
         return Ok(None);
     };
@@ -557,20 +556,14 @@ pub async fn run_in_query<T>(
         can_refresh: false,
         ..current
     };
-    std::mem::swap(
-        &mut definition.inputs,
-        &mut context.task.environment.inputs.borrow_mut(),
-    );
+    definition.swap_inputs(&context.task);
     let (result, outcome) = scope
         .run_with_access(connection, options, |connection, _| {
             connection.set_search_path(SearchPath::from_settings(&definition.execution.settings));
             serve_query_calls(context, connection, function)
         })
         .await;
-    std::mem::swap(
-        &mut definition.inputs,
-        &mut context.task.environment.inputs.borrow_mut(),
-    );
+    definition.swap_inputs(&context.task);
     (result, outcome)
 }
 

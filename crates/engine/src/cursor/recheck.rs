@@ -19,10 +19,7 @@ pub async fn recheck_changed_rows(
     query: &mut PortalQuery,
 ) -> Result<(), SqlError> {
     let (context, mut connection) = (scope.context, None);
-    std::mem::swap(
-        &mut query.definition.inputs,
-        &mut context.task.environment.inputs.borrow_mut(),
-    );
+    query.definition.swap_inputs(&context.task);
     context.task.environment.nested.borrow_mut().routine_trees = Some(Vec::new());
     let result = run_recheck_query(scope, query, &mut connection).await;
     let routine_trees = context
@@ -34,10 +31,7 @@ pub async fn recheck_changed_rows(
         .take();
     let result =
         result.and_then(|()| check_routine_reads(scope, query, routine_trees.unwrap_or_default()));
-    std::mem::swap(
-        &mut query.definition.inputs,
-        &mut context.task.environment.inputs.borrow_mut(),
-    );
+    query.definition.swap_inputs(&context.task);
     connection
         .into_iter()
         .for_each(|it| context.shared.return_connection(it));

@@ -21,7 +21,7 @@ use super::{Predictions, ReadRecorder, RecordingGuard, ReleaseHistory, WriteLock
 const MIN_CHECKED_LOCK_COUNT: usize = 128;
 /// For one transaction.
 const MAX_LOCK_COUNT: usize = 300_000;
-/// The same while the database or its node is short of memory.
+/// The limit on those locks while the database or its node is short of memory.
 const MAX_SMALL_LOCK_COUNT: usize = 1000;
 /// The bound on the commit index while the database or its node is short of memory.
 const MAX_SMALL_COMMIT_INDEX_SIZE: usize = 1 << 20;

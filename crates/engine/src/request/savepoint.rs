@@ -5,6 +5,7 @@ use tenure_sql::truncate_savepoint_name;
 use tenure_transaction::{KeyRange, LockMode, LockPosition, LockTarget, Read, RowWrite};
 
 use crate::connection::Connection;
+use crate::cursor::declaration::close_later_declarations;
 use crate::cursor::portal::close_queries;
 use crate::statement::exclusive::release_locks_after;
 use crate::statement::read_locks::can_lock_reads;
@@ -67,6 +68,7 @@ pub fn release_savepoint(scope: &mut TransactionScope<'_>, index: usize) -> Resu
         scope.transaction.check_reads = Vec::new();
     }
     for portal in &mut scope.transaction.portals {
+        (portal.tables.iter()).for_each(|it| it.savepoint_count.update(|count| count.min(index)));
         if matches!(portal.origin, RowOrigin::AfterSavepoint(last) if last >= index) {
             portal.origin =
                 (index.checked_sub(1)).map_or(RowOrigin::Permanent, RowOrigin::AfterSavepoint);
@@ -80,6 +82,7 @@ pub fn roll_back_to_savepoint(
     scope: &mut TransactionScope<'_>,
     index: usize,
 ) -> Result<(), SqlError> {
+    close_later_declarations(scope, index);
     release_savepoint(scope, index + 1)?;
     let has_later_write = std::mem::take(&mut scope.transaction.savepoints[index].has_later_write);
     let savepoint = scope.transaction.savepoints[index].clone();

@@ -50,7 +50,7 @@ pub struct Task {
     pub ignores_size_limit: Cell<bool>,
     /// Runs in each [`Self::begin_commit`]. No other request runs between the last one and the commit.
     pub commit_check: RefCell<Option<CommitCheck>>,
-    /// That of the next record that the task commits, which takes it.
+    /// The origin of the next record that the task commits, which takes it.
     pub record_origin: Cell<RecordOrigin>,
     pub placement: StepPlacement,
     /// Present on a worker thread.

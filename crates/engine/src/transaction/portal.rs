@@ -1,6 +1,8 @@
 //! The rows of a statement that its client has yet to fetch.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::mem::swap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,7 +19,7 @@ use tenure_transaction::TreeId;
 use crate::connection::{Connection, RunningPlan};
 use crate::row_state::clause_state::{LockedRow, TempRow};
 use crate::sqlite::{TableUse, WritePosition};
-use crate::task::StepInputs;
+use crate::task::{StepInputs, Task};
 use crate::workers::WorkerQuery;
 
 pub struct Portal {
@@ -136,6 +138,8 @@ pub struct CursorTables {
     pub table_use: Rc<TableUse>,
     /// It calls a routine that can read any other table at its snapshot.
     pub has_reading_call: bool,
+    /// How many of the transaction's savepoints precede its declaration.
+    pub savepoint_count: Cell<usize>,
 }
 
 impl CursorTables {
@@ -285,6 +289,23 @@ pub fn extend_row_checksum(checksum: u32, rows: &[u8]) -> u32 {
 }
 
 impl QueryDefinition {
+    /// Precedes and follows each run of the query in `task`. All its rows thus see the inputs and the session's change
+    /// counters of its start, as they do when it is repeated.
+    pub fn swap_inputs(&mut self, task: &Task) {
+        let mut state = task.environment.state.get();
+        swap(&mut self.inputs, &mut task.environment.inputs.borrow_mut());
+        swap(&mut self.state.change_count, &mut state.change_count);
+        swap(
+            &mut self.state.total_change_count,
+            &mut state.total_change_count,
+        );
+        swap(
+            &mut self.state.last_insert_rowid,
+            &mut state.last_insert_rowid,
+        );
+        task.environment.state.set(state);
+    }
+
     /// Follows the production of `row_count` rows with the messages `rows`.
     pub fn add_produced_rows(&mut self, row_count: u64, rows: &[u8]) {
         let checksum = self

@@ -220,6 +220,61 @@ async fn table_of_an_open_cursor_is_neither_emptied_nor_rewritten() {
 }
 
 #[tokio::test]
+async fn rollback_to_a_savepoint_frees_only_the_tables_of_later_cursors() {
+    for (prefix, suffix, expected) in [
+        ("SAVEPOINT a", "SELECT 1", "ok"),
+        ("SAVEPOINT a;; SAVEPOINT b", "RELEASE b", "ok"),
+        ("SELECT 1", "SAVEPOINT a", "55006"),
+        ("SAVEPOINT b", "RELEASE b;; SAVEPOINT a", "55006"),
+    ] {
+        let (_fixture, [mut client, _]) = connect_clients(IsolationLevel::Serializable).await;
+        client.query(&format!("BEGIN;; {prefix}")).await;
+        declare_cursor(&mut client, 1, "SELECT id, state FROM job")
+            .await
+            .unwrap();
+        client.query(suffix).await;
+        assert_eq!(client.query_outcome("SELECT 1 / 0").await, "22012");
+        let outcome = client.query_outcome("ROLLBACK TO a;; TRUNCATE job").await;
+        assert_eq!(outcome, expected, "{prefix}; {suffix}");
+    }
+}
+
+#[tokio::test]
+async fn repeated_query_reproduces_values_that_no_snapshot_fixes() {
+    let mut failures = Vec::new();
+    for value in [
+        "random()",
+        "gen_random_uuid()",
+        "now(), statement_timestamp(), current_date",
+        "pg_backend_pid(), current_database(), version()",
+        "current_schema",
+        "pg_relation_size('job'), pg_database_size(current_database())",
+        "(SELECT reltuples FROM pg_class WHERE relname = 'job')",
+        "(SELECT n_live_tup FROM pg_stat_user_tables WHERE relname = 'job')",
+        "get_state(id), get_other(id)",
+        "changes(), total_changes(), last_insert_rowid()",
+        "ctid",
+    ] {
+        let (fixture, [mut client, mut other]) =
+            connect_clients(IsolationLevel::ReadCommitted).await;
+        client.query("BEGIN").await;
+        let sql = format!("SELECT id, {value} FROM job ORDER BY id");
+        let mut rows = vec![run_step(&mut client, create_opening(1, &sql, 1)).await];
+        for _ in 0..2 {
+            let write = "UPDATE job SET state = state + 1;; UPDATE other SET n = n + 1;;
+                INSERT INTO job SELECT (SELECT max(id) FROM job) + i, 0 FROM generate_series(1, 2000) AS i";
+            other.query(write).await;
+            client.query("INSERT INTO log VALUES (1)").await;
+            hand_off(&fixture, [&mut client, &mut other]);
+            rows.push(fetch_rows(&mut client, 1).await);
+        }
+        let ids = Vec::from_iter(rows.iter().flat_map(|row| row.split('|').next()));
+        failures.extend((ids != ["1", "2", "3"]).then(|| format!("{value}: {ids:?}")));
+    }
+    assert_eq!(failures, [""; 0]);
+}
+
+#[tokio::test]
 async fn declared_cursor_is_closed_only_by_the_close_after_its_declaration() {
     let sql = "SELECT id FROM job";
     for (close_count, expected) in [(1, "1 2 3 4 5"), (2, "1 2 3 4 5 6")] {

@@ -296,6 +296,15 @@ impl Session {
         self.portals.remove("");
     }
 
+    /// Precedes a simple query, at which PostgreSQL closes the unnamed portal. Only a declared one is worth a step, since
+    /// the writer would refuse to drop or truncate its tables.
+    pub(super) fn close_declared_unnamed_portal(&mut self) {
+        if (self.portals.get("")).is_some_and(|portal| portal.declared_cursor.is_some()) {
+            let portal = self.portals.remove("");
+            self.close_cursor(portal);
+        }
+    }
+
     pub(super) fn is_tracking_savepoints(&self) -> bool {
         !self.portal_savepoints.is_empty() || self.portals.keys().any(|name| !name.is_empty())
     }

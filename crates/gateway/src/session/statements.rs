@@ -37,6 +37,7 @@ impl ResultOptions {
 impl Session {
     pub(super) async fn run_query(&mut self, query: Bytes) -> Outcome {
         self.check_unnamed_statement();
+        self.close_declared_unnamed_portal();
         // A cancel that arrived earlier was meant for another statement.
         self.handle.take_cancel_request();
         self.wait_to_parse(query.len()).await;

@@ -451,3 +451,15 @@ async fn output_ends_only_after_a_slow_client_has_sent_its_oversized_messages() 
     }
     assert_eq!(client.read_until('Z').await, "EOF");
 }
+
+#[tokio::test]
+async fn simple_query_closes_a_declared_unnamed_portal() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    client.run_query("BEGIN").await;
+    client.push_parse("", "SELECT 1").push_bind("", "", &[]);
+    client.run_sync().await;
+    cluster.writer.take_steps();
+    client.run_query("TRUNCATE a").await;
+    assert_eq!(cluster.writer.take_steps(), "CloseCursor Execute");
+}
