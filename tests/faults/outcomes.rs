@@ -183,3 +183,18 @@ async fn clients_that_retry_only_40001_write_each_row_exactly_once() {
         assert_eq!(query_integer(&client, sql).await.unwrap(), row_count.get());
     }
 }
+
+#[tokio::test]
+async fn confirmed_commit_keeps_its_settings_and_shows_no_earlier_rowid() {
+    let (cluster, _, client) = start_shop().await;
+    let start = "INSERT INTO items VALUES (1); COMMIT; BEGIN; SET application_name = 'import'; \
+                 SET LOCAL lock_timeout = 5000; INSERT INTO items VALUES (2)";
+    client.batch_execute(start).await.unwrap();
+    let error = lose_writer_at(&cluster, &client, "COMMIT", "before-reply", Fault::Kill).await;
+    assert!(has_committed(&error));
+    let sql = "SELECT current_setting('application_name') || current_setting('lock_timeout')";
+    let row = client.query_one(sql, &[]).await.unwrap();
+    assert_eq!(row.get::<_, &str>(0), "import0");
+    let rowid = query_integer(&client, "SELECT last_insert_rowid()").await;
+    assert_eq!(rowid.unwrap(), 0);
+}

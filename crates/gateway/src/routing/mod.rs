@@ -50,7 +50,7 @@ use self::commands::Session;
 pub(crate) use self::failures::create_unknown_outcome_error;
 use self::idle_leases::ReleasedSession;
 pub(crate) use self::interrupts::create_cancel_error;
-pub(crate) use self::outcomes::find_outcome_label;
+pub(crate) use self::outcomes::{find_outcome_label, is_commit_confirmed};
 use self::pending_writer::PendingWriter;
 use self::timeouts::Backoff;
 pub use self::timeouts::HOLD_TIMEOUT;

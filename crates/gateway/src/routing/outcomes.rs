@@ -19,17 +19,19 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns what `error` says about a request that ended without a writer's reply, or `None` for any other error.
 pub(crate) fn find_outcome_label(error: &SqlError) -> Option<&'static str> {
-    let detail = error.diagnostics.detail.as_deref().unwrap_or_default();
     match error.state {
-        SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {
-            match detail.starts_with(COMMITTED_DETAIL_PREFIX) {
-                true => Some("committed"),
-                false => Some("unknown"),
-            }
-        }
+        _ if is_commit_confirmed(error) => Some("committed"),
+        SqlState::TRANSACTION_RESOLUTION_UNKNOWN => Some("unknown"),
         SqlState::SERIALIZATION_FAILURE if error.message == ROLLBACK_MESSAGE => Some("rolled_back"),
         _ => None,
     }
+}
+
+/// Returns whether `error` says that all transactions of its request have committed.
+pub(crate) fn is_commit_confirmed(error: &SqlError) -> bool {
+    let detail = error.diagnostics.detail.as_deref().unwrap_or_default();
+    error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN
+        && detail.starts_with(COMMITTED_DETAIL_PREFIX)
 }
 
 impl Router {
@@ -129,7 +131,8 @@ impl Command {
         };
         let create_error =
             |message| SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message);
-        let transaction_count = self.count_commit_steps(self.get_steps().len());
+        let transaction_count = self.count_commit_steps(self.get_steps().len())
+            + usize::from(self.has_statement_in_open_block());
         Some(match commit_count.cmp(&transaction_count) {
             std::cmp::Ordering::Equal => {
                 create_error("the transaction committed, but its result was lost")
@@ -146,6 +149,14 @@ impl Command {
             .with_hint("Check which ones committed before you retry any."),
             std::cmp::Ordering::Greater => create_unknown_outcome_error(),
         })
+    }
+
+    /// Returns whether the request ends in a block that it has begun, and runs a statement there.
+    fn has_statement_in_open_block(&self) -> bool {
+        let is_boundary = |it: &Step| matches!(it, Step::Begin(_) | Step::Commit | Step::Rollback);
+        let steps = self.get_steps();
+        (steps.iter().rposition(is_boundary))
+            .is_some_and(|index| matches!(steps[index..], [Step::Begin(_), _, ..]))
     }
 
     /// Returns how many of the request's first `step_count` steps can end a transaction with a commit.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tenure_protocol::outcome::RequestOutcome;
 use tenure_protocol::statement::{Output, PragmaSet, Step};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::{
@@ -54,22 +55,30 @@ impl Command {
     /// Returns the error that ends the session if the request gets no final reply.
     pub(super) fn find_lost_state_error(&self) -> Option<SqlError> {
         let state = self.get_request()?.state;
+        // The client learns of a commit, and would assume the other effects of its steps too.
+        let is_committed = matches!(self.outcome, RequestOutcome::Committed { .. });
+        let step_count = match is_committed {
+            true => usize::MAX,
+            false => self.delivered_steps.started_count,
+        };
+        let may_change_pragmas = |step: &Step| {
+            let pragmas = get_sql(step).and_then(|sql| apply_pragma_statement(state.pragmas, sql));
+            pragmas.is_some_and(|pragmas| pragmas != state.pragmas)
+        };
         let may_change_state = |step: &Step| match step {
             // It also commits the temp objects and channels of earlier requests.
             Step::Commit => self.may_commit && self.may_commit_state,
             _ => {
                 is_advisory_lock_step(step)
                     || may_create_session_state(step, state.listener.is_some())
+                    || is_committed && may_change_pragmas(step)
             }
         };
         let message = "the request ended without its result after it may have changed the session's \
-                       temp objects, advisory locks or channels";
-        (self
-            .get_steps()
-            .iter()
-            .take(self.delivered_steps.started_count))
-        .any(may_change_state)
-        .then(|| SqlError::new(SqlState::CRASH_SHUTDOWN, message))
+                       temp objects, advisory locks, channels or pragmas";
+        (self.get_steps().iter().take(step_count))
+            .any(may_change_state)
+            .then(|| SqlError::new(SqlState::CRASH_SHUTDOWN, message))
     }
 
     /// Returns `pragmas` after the steps whose success has been delivered.

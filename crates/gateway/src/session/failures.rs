@@ -11,7 +11,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::Session;
 use super::batch::{Response, StepOutput};
 use super::transaction::Transaction;
-use crate::routing::create_unknown_outcome_error;
+use crate::routing::{create_unknown_outcome_error, is_commit_confirmed};
 use crate::wire::backend::{self, Severity, TransactionStatus};
 use crate::wire::{Interrupt, Outcome};
 
@@ -38,6 +38,13 @@ impl Session {
             Interrupt::Error(error) => error,
             interrupt => return Err(interrupt),
         };
+        if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
+            // These would describe an earlier statement than the last one that may have committed.
+            (self.state.last_insert_rowid, self.state.change_count) = (0, 0);
+        }
+        if is_commit_confirmed(&error) {
+            self.parameters.commit_changes();
+        }
         let Some(Response::Step {
             output,
             is_in_block: true,

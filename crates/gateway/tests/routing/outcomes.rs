@@ -222,3 +222,48 @@ fn adopted_session_reuses_no_request_id() {
     script.submit_write(1);
     assert_eq!(script.request_ids[&(1, 1)], RequestId(8));
 }
+
+fn create_step(sql: &'static str) -> Step {
+    Step::Execute(Execution::new(sql.into()))
+}
+
+#[test]
+fn committed_request_that_changed_session_state_ends_its_session() {
+    for sql in [
+        "LISTEN jobs",
+        "CREATE TEMP TABLE staging (id int)",
+        "SELECT pg_advisory_lock(1)",
+        "PRAGMA foreign_keys = off",
+    ] {
+        for (outcome, expected_actions) in [
+            (COMMITTED, "s1 08007, s1 FATAL 57P02, w2 close s1"),
+            (NotCommitted, "s1 40001"),
+        ] {
+            let mut script = start_script();
+            let steps = vec![BEGIN, create_step(sql), create_insert(), Step::Commit];
+            script.submit_steps(1, steps, true);
+            script.push_route(create_failover_route(2, 2, 1));
+            script.serve_term(2, 2);
+            let actions = send_outcome(&mut script, 2, outcome);
+            assert!(actions.starts_with(expected_actions), "{sql}: {actions}");
+        }
+    }
+}
+
+#[test]
+fn statements_of_a_block_that_is_still_open_are_not_reported_as_committed() {
+    for (trailing_steps, expected_detail) in [
+        (vec![BEGIN], "Committed at LSN 12."),
+        (vec![BEGIN, create_insert()], "Only 1 of 2 "),
+    ] {
+        let mut script = start_script();
+        let steps = [vec![BEGIN, create_insert(), Step::Commit], trailing_steps].concat();
+        script.submit_steps(1, steps, true);
+        fail_over(&mut script);
+        script.serve_term(2, 2);
+        send_outcome(&mut script, 2, COMMITTED);
+        let error = get_last_error(&script);
+        let detail = error.diagnostics.detail.as_deref().unwrap();
+        assert!(detail.starts_with(expected_detail), "{detail}");
+    }
+}
