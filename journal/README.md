@@ -393,6 +393,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A busy listener got no notification](bugs/gateway/notifications-withheld-by-text.md)
 - [The next writer reused the OID of a type that was rolled back](bugs/gateway/oid-reused-by-next-writer.md)
 - [A message over the limit often ended its connection without an error](bugs/gateway/oversized-message-loses-its-error.md)
+- [A pipeline ignored its SET TRANSACTION](bugs/gateway/pipeline-ignores-set-transaction.md)
 - [A cursor read another schema's table](bugs/gateway/portal-with-later-search-path.md)
 - [A prepared query kept a column's former scale](bugs/gateway/prepared-query-keeps-modifier.md)
 - [`pg_catalog.pg_notify` was delivered in spite of `40001`](bugs/gateway/qualified-notify.md)

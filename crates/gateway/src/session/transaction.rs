@@ -193,18 +193,17 @@ impl Session {
     }
 
     pub(super) async fn set_transaction_options(&mut self, options: TransactionOptions) -> Outcome {
-        if self.transaction != Transaction::Idle || self.is_running_script {
-            self.set_isolation(options).await?;
-        }
+        self.set_isolation(options).await?;
         self.set_access_mode(options)
     }
 
     fn set_access_mode(&mut self, options: TransactionOptions) -> Outcome {
         match self.transaction {
-            Transaction::Idle if self.is_running_script => {
+            // As in PostgreSQL, the options apply to any statements that follow before the `Sync`.
+            Transaction::Idle => {
+                self.warn_outside_block("SET TRANSACTION");
                 self.begin_implicit_transaction(options.to_mode(self.is_read_only()));
             }
-            Transaction::Idle => self.warn_outside_block("SET TRANSACTION"),
             Transaction::Declared(_) => self.declare_block(options),
             _ if options
                 .is_read_only

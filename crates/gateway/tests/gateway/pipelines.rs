@@ -24,3 +24,30 @@ async fn empty_named_statement_pins_no_writer() {
         assert_eq!(pins, [is_pinned], "{name}");
     }
 }
+
+#[tokio::test]
+async fn set_transaction_applies_up_to_the_sync() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    for (sql, parameter, expected_value) in [
+        ("SET TRANSACTION READ ONLY", "transaction_read_only", "on"),
+        (
+            "SET transaction_read_only = on",
+            "transaction_read_only",
+            "on",
+        ),
+        (
+            "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+            "transaction_isolation",
+            "repeatable read",
+        ),
+    ] {
+        let show = format!("SHOW {parameter}");
+        let expected_row = format!("D({expected_value})");
+        client.push_statement(sql).push_statement(&show);
+        let transcript = client.run_sync().await;
+        assert!(transcript.contains(&expected_row), "{sql}: {transcript}");
+        let transcript = client.run_query(&show).await;
+        assert!(!transcript.contains(&expected_row), "{sql}: {transcript}");
+    }
+}
