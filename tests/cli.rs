@@ -58,6 +58,15 @@ async fn database_lifecycle() {
     assert_prints(cluster, "db update shop --max-sessions 7", "Updated").await;
     let settings = "Idle timeout 1h Session state pin Autoscale false Max sessions 7";
     assert_prints(cluster, "db show shop", settings).await;
+    for (value, expected) in [("true", "Rebalance true"), ("default", "Rebalance -")] {
+        assert_prints(
+            cluster,
+            &format!("db update shop --rebalance {value}"),
+            "Updated",
+        )
+        .await;
+        assert_prints(cluster, "db show shop", expected).await;
+    }
 
     let session = cluster.connect(&database).await;
     session.batch_execute("CREATE TABLE t (x)").await.unwrap();

@@ -68,7 +68,6 @@ const DATABASE_FIELDS: &[Column] = &[
     ("Idle timeout", "/idle_timeout"),
     ("Session state", "/session_state"),
     ("Autoscale", "/autoscale"),
-    ("Rebalance", "/rebalance"),
     ("Max sessions", "/max_sessions"),
     ("Idle lease timeout", "/idle_lease_timeout"),
     ("Max size", "/max_size"),
@@ -77,6 +76,7 @@ const DATABASE_FIELDS: &[Column] = &[
     ("Concurrency control", "/concurrency_control"),
     ("Default isolation", "/default_isolation"),
     ("Retention", "/retention"),
+    ("Rebalance", "/rebalance"),
     ("Latest handoff", "/handoff"),
     ("Notices", "/notices"),
 ];
