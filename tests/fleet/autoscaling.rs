@@ -3,7 +3,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio_postgres::Client;
 
-use crate::support::{TestCluster, query_integer, wait_for_value, wait_until};
+use crate::support::{TestCluster, TestDatabase, query_integer, wait_for_value, wait_until};
 use crate::{fetch_counter, get_node_status, restart_with_flags, wait_for_node_count};
 
 const CPU_BOUND_QUERY: &str = "WITH RECURSIVE numbers(n) AS \
@@ -180,34 +180,54 @@ async fn added_node_takes_the_excess_of_an_overcommitted_one() {
     }
 }
 
-/// Returns a cluster whose only compute node runs every query on one of its two writers' threads, and
-/// clients of `shop` and `blog`, which share the first.
-async fn start_on_shared_thread(
-    shop_settings: Value,
-    blog_settings: Value,
-) -> (TestCluster, [Client; 2]) {
-    let environment = [("TENURE_COMPUTE_THREADS", "2"), ("TENURE_WORKERS", "0")];
-    let cluster =
-        TestCluster::start_with_environment(&["--compute", "small=1"], &environment).await;
-    let mut clients = Vec::new();
-    for (name, settings) in [
-        ("shop", shop_settings),
-        ("idle", json!({})),
-        ("blog", blog_settings),
-    ] {
-        clients.push(
-            cluster
-                .connect(&cluster.create_database(name, settings).await)
-                .await,
-        );
-    }
-    assert_eq!(list_threads(&cluster).await, [0, 0]);
-    (cluster, [clients.swap_remove(0), clients.swap_remove(0)])
+/// Two databases that share one of the two threads of a cluster's only compute node, which has no workers.
+struct SharedThread {
+    cluster: TestCluster,
+    databases: [TestDatabase; 2],
+    clients: [Client; 2],
+    thread: Value,
 }
 
-async fn list_threads(cluster: &TestCluster) -> [Value; 2] {
-    let get_thread = async |name| cluster.get_database(name).await["thread"].clone();
-    [get_thread("shop").await, get_thread("blog").await]
+impl SharedThread {
+    async fn start(settings: [Value; 2]) -> Self {
+        let environment = [("TENURE_COMPUTE_THREADS", "2"), ("TENURE_WORKERS", "0")];
+        let arguments = ["--no-restart", "--compute", "small=1"];
+        let cluster = TestCluster::start_with_environment(&arguments, &environment).await;
+        let mut tenants = Vec::new();
+        for name in ["shop", "blog", "wiki"] {
+            let database = cluster.create_database(name, json!({})).await;
+            let client = cluster.connect(&database).await;
+            tenants.push((
+                cluster.get_database(name).await["thread"].clone(),
+                database,
+                client,
+            ));
+        }
+        // Of three, the median is on a shared thread.
+        tenants.sort_by_key(|(thread, ..)| thread.as_u64());
+        let thread = tenants[1].0.clone();
+        tenants.retain(|tenant| tenant.0 == thread);
+        let [first, second] = [(); 2].map(|()| tenants.remove(0));
+        for (database, settings) in [&first.1, &second.1].into_iter().zip(settings) {
+            let path = format!("/v1/databases/{}", database.name);
+            cluster.patch(&path, settings).await.expect_status(200);
+        }
+        Self {
+            cluster,
+            databases: [first.1, second.1],
+            clients: [first.2, second.2],
+            thread,
+        }
+    }
+
+    async fn get_database(&self, index: usize) -> Value {
+        self.cluster.get_database(&self.databases[index].name).await
+    }
+
+    async fn has_only_second_moved(&self) -> bool {
+        self.get_database(0).await["thread"] == self.thread
+            && self.get_database(1).await["thread"] != self.thread
+    }
 }
 
 async fn query_all_until(clients: &[Client], condition: impl Future<Output = ()>) {
@@ -217,44 +237,93 @@ async fn query_all_until(clients: &[Client], condition: impl Future<Output = ()>
     join_all(loads).await;
 }
 
-#[tokio::test]
-async fn rebalanced_writer_leaves_an_overloaded_thread_for_another_of_its_node() {
-    let (cluster, clients) = start_on_shared_thread(
+fn list_rebalancing_settings() -> [Value; 2] {
+    [
         json!({"autoscale": false}),
         json!({"autoscale": false, "rebalance": true}),
-    )
-    .await;
-    let is_spread = async || list_threads(&cluster).await == [0, 1];
-    query_all_until(
-        &clients,
-        wait_until("blog has the second thread", is_spread),
-    )
-    .await;
-    let database = cluster.get_database("blog").await;
+    ]
+}
+
+#[tokio::test]
+async fn rebalanced_writer_leaves_an_overloaded_thread_for_another_of_its_node() {
+    let fixture = SharedThread::start(list_rebalancing_settings()).await;
+    let spread = wait_until("the second has moved", async || {
+        fixture.has_only_second_moved().await
+    });
+    query_all_until(&fixture.clients, spread).await;
+    let database = fixture.get_database(1).await;
     assert_eq!(database["rebalance"], true);
     assert_eq!(database["handoff"]["reason"], "overloaded_thread");
-    assert_eq!(get_handoff(&cluster).await, Value::Null);
+    assert_eq!(fixture.get_database(0).await["handoff"], Value::Null);
+}
 
-    let response = cluster.patch("/v1/databases/blog", json!({"rebalance": null}));
-    assert_eq!(response.await.expect_status(200)["rebalance"], Value::Null);
+#[tokio::test]
+async fn restart_during_a_move_between_one_nodes_threads_loses_no_commit() {
+    for step in [
+        "before-warm-up",
+        "after-handoff-term",
+        "after-final-lsn",
+        "before-serving-report",
+    ] {
+        let fixture = SharedThread::start(list_rebalancing_settings()).await;
+        let (cluster, database) = (&fixture.cluster, &fixture.databases[1]);
+        let writer = cluster.connect(database).await;
+        writer
+            .batch_execute("CREATE TABLE item (n int)")
+            .await
+            .unwrap();
+        let (failpoint, mut commit_count) = (cluster.arm_failpoint(step), 0);
+        let insert_rows = async {
+            loop {
+                writer
+                    .batch_execute("INSERT INTO item VALUES (1)")
+                    .await
+                    .unwrap();
+                commit_count += 1;
+            }
+        };
+        tokio::select! {
+            () = failpoint.wait_until_reached() => {}
+            () = query_all_until(&fixture.clients, std::future::pending()) => {}
+            _ = insert_rows => {}
+        }
+        cluster.kill_node("compute-small-1").await;
+        drop(failpoint);
+        cluster.start_node("compute-small-1");
+        let row_count = wait_for_value("the database answers", async || {
+            let client = cluster.try_connect(database, 0).await.ok()?;
+            query_integer(&client, "SELECT count(*) FROM item")
+                .await
+                .ok()
+        });
+        // One insert was in flight.
+        assert!(
+            (commit_count..=commit_count + 1).contains(&row_count.await),
+            "{step}"
+        );
+        wait_until("the handoff has ended", async || {
+            !fixture.get_database(1).await["handoff"]["ended_at_us"].is_null()
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
 async fn pinned_writer_gets_its_neighbours_thread_time_and_a_notice() {
-    let (cluster, clients) = start_on_shared_thread(json!({}), json!({})).await;
-    let _statement = clients[0].prepare("SELECT 1").await.unwrap();
+    let fixture = SharedThread::start([json!({}), json!({})]).await;
+    let _statement = fixture.clients[0].prepare("SELECT 1").await.unwrap();
     let names_remedy = |view: Value| view["notices"].to_string().contains("migrate");
     let is_relieved = async || {
-        list_threads(&cluster).await == [0, 1]
-            && names_remedy(cluster.get_database("shop").await)
-            && names_remedy(get_node_status(&cluster, "compute-small-1").await)
+        fixture.has_only_second_moved().await
+            && names_remedy(fixture.get_database(0).await)
+            && names_remedy(get_node_status(&fixture.cluster, "compute-small-1").await)
     };
-    query_all_until(
-        &clients,
-        wait_until("blog has left, and shop has a notice", is_relieved),
-    )
-    .await;
-    assert_eq!(cluster.get_database("blog").await["notices"], json!([]));
+    let relief = wait_until(
+        "the second has left, and the first has a notice",
+        is_relieved,
+    );
+    query_all_until(&fixture.clients, relief).await;
+    assert_eq!(fixture.get_database(1).await["notices"], json!([]));
 }
 
 #[tokio::test]
