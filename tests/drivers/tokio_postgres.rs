@@ -256,19 +256,35 @@ async fn prepared_query_fails_once_a_column_has_another_type_modifier() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "the query has kept its former modifier")]
-async fn known_issue_prepared_union_fails_once_its_column_has_another_type_modifier() {
+/// Asserts that a prepared `sql` with these `parameters` gets `0A000` after its column's scale has changed.
+async fn assert_fails_after_scale_change(
+    sql: &str,
+    parameters: &[&(dyn tokio_postgres::types::ToSql + Sync)],
+) {
     let (cluster, database) = start_shop().await;
     let client = cluster.connect(&database).await;
-    let schema = "CREATE TABLE prices (amount numeric(10, 2))";
+    let schema = "CREATE TABLE prices (id int, amount numeric(10, 2))";
     client.batch_execute(schema).await.unwrap();
-    let sql = "SELECT amount FROM prices UNION ALL SELECT amount FROM prices";
     let query = client.prepare(sql).await.unwrap();
+    client.query(&query, parameters).await.unwrap();
     let change = "ALTER TABLE prices ALTER amount TYPE numeric(12, 4)";
     client.batch_execute(change).await.unwrap();
-    let result = client.query(&query, &[]).await;
+    let result = client.query(&query, parameters).await;
     assert!(result.is_err(), "the query has kept its former modifier");
+    assert_eq!(get_sqlstate(&result), Some("0A000"));
+}
+
+#[tokio::test]
+async fn prepared_union_fails_once_its_column_has_another_type_modifier() {
+    let sql = "SELECT amount FROM prices UNION ALL SELECT amount FROM prices";
+    assert_fails_after_scale_change(sql, &[]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the query has kept its former modifier")]
+async fn known_issue_prepared_union_with_an_inferred_parameter_follows_a_type_modifier() {
+    let sql = "SELECT amount FROM prices UNION ALL SELECT amount FROM prices WHERE id = $1";
+    assert_fails_after_scale_change(sql, &[&1]).await;
 }
 
 #[tokio::test]

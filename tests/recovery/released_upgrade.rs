@@ -213,3 +213,30 @@ async fn cursor_from_the_last_release_continues_after_its_fetched_rows() {
     assert_eq!(query_integer(&client, "FETCH tagged").await.unwrap(), 3);
     assert_eq!(query_integer(&client, "FETCH items").await.unwrap(), 2);
 }
+
+#[tokio::test]
+async fn import_of_a_file_that_needs_version_7_is_refused() {
+    let source = TestCluster::start(&[]).await;
+    let target = TestCluster::start_old_build(&[]).await;
+    let function =
+        "CREATE FUNCTION to_upper(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)'";
+    let scripts = [
+        "CREATE TABLE t (word text CHECK (to_upper(word) = word))",
+        r#"CREATE TABLE t (word text COLLATE "C" CHECK (to_upper(word) = word))"#,
+        r#"CREATE VIEW v AS SELECT to_upper('a' COLLATE "C")"#,
+    ];
+    for (index, script) in scripts.into_iter().enumerate() {
+        let name = format!("shop{index}");
+        let database = source.create_database(&name, json!({})).await;
+        let client = source.connect(&database).await;
+        let sql = format!("{function}; {script}");
+        client.batch_execute(&sql).await.unwrap();
+        let path = source.get_data_path().join(&name);
+        let path = path.to_str().unwrap();
+        expect_success(&source, &["db", "export", &name, path]).await;
+        let output = target.run_cli(&["db", "import", &name, path]).await;
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.success(), index == 0, "{script}: {stderr}");
+        assert_eq!(stderr.contains("needs cluster version 7"), index > 0);
+    }
+}

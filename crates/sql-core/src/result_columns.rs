@@ -2,13 +2,12 @@
 
 use tenure_protocol::statement::{Column, ColumnOrigin, checksum_names};
 
-/// Extends [`checksum_names`] by the type modifiers. A writer accepts either checksum from cluster version 6 on.
-///
-/// It omits the modifier of an expression, which can depend on whether the types of the parameters are declared.
-pub fn checksum_modifiers(columns: &[Column]) -> u32 {
+/// Extends [`checksum_names`] by the type modifiers. The modifier of an expression can depend on whether the types of
+/// the parameters are declared. A writer accepts a checksum that `includes_expressions` from cluster version 7 on.
+pub fn checksum_modifiers(columns: &[Column], includes_expressions: bool) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(checksum_names(columns));
     for column in columns {
-        let modifier = match column.origin == ColumnOrigin::default() {
+        let modifier = match !includes_expressions && column.origin == ColumnOrigin::default() {
             true => -1,
             false => column.type_modifier,
         };

@@ -7,6 +7,7 @@ mod import;
 mod missing_values;
 mod substitutes;
 mod user_types;
+mod versions;
 
 pub use tenure_sql::schema::{find_content_table, find_module_name};
 
@@ -24,3 +25,4 @@ pub use self::import::{
 };
 pub use self::missing_values::{MissingValueUpdate, plan_missing_value_update};
 pub use self::user_types::FileTypes;
+pub use self::versions::{TYPE_DEFINITION_QUERY, needs_version_7};

@@ -14,5 +14,7 @@
 
 **Cost.** That error, as in PostgreSQL, also after a `varchar` has been widened.
 
-**Still open.** So a column of a `UNION` or of `FULL JOIN ... USING` keeps its former modifier too, as an independent tester of the fix (a model) found
-(`known_issue_prepared_union_fails_once_its_column_has_another_type_modifier`). Its values are right. No code was attempted.
+**Later.** So a column of a `UNION` or of `FULL JOIN ... USING` kept its former modifier too, as an independent tester of the fix (a model) found.
+From version 7, the checksum covers expressions if the client has declared the type of every parameter, since the description and the execution then have one plan.
+
+**Still open.** The same with an inferred type (`known_issue_prepared_union_with_an_inferred_parameter_follows_a_type_modifier`). Its values are right.

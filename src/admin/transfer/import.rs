@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 use tenure_protocol::page::PAGE_SIZE;
 
@@ -27,6 +27,11 @@ pub async fn import_database(
     let import = async {
         let (source, _directory) =
             run_until_signal(open_source(cluster, path, keeps_values)).await?;
+        run_until_signal(check_cluster_version(
+            cluster,
+            source.find_required_version()?,
+        ))
+        .await?;
         let import = cluster.client.post(&["imports"], request).await?;
         let id = import["id"].to_string();
         let result = run_until_signal(upload_and_commit(cluster, &id, source)).await;
@@ -39,6 +44,21 @@ pub async fn import_database(
     import
         .await
         .with_context(|| format!("cannot import {}", path.display()))
+}
+
+/// A cluster's version never decreases, so the result holds for the whole import.
+async fn check_cluster_version(
+    cluster: &Cluster,
+    requirement: Option<(u16, String)>,
+) -> anyhow::Result<()> {
+    if let Some((required_version, object)) = requirement {
+        let version = cluster.client.get(&["cluster"]).await?["version"].as_u64();
+        ensure!(
+            version >= Some(required_version.into()),
+            "its {object} needs cluster version {required_version}; finish the upgrade with `tenure cluster upgrade`"
+        );
+    }
+    Ok(())
 }
 
 /// Also returns the directory of the converted copy, if there is one.

@@ -16,10 +16,11 @@ use serde_json::json;
 use tenure_engine::{keeps_stored_forms, write_form_record};
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_sql::schema::{FormRecord, STORED_FORMS_STAMP};
+use tenure_sql_portable::{TYPE_DEFINITION_QUERY, needs_version_7};
 
 use super::imported_indexes::list_routine_tables;
 use super::imported_schema::{Conversion, Scope};
-use super::schema_edit::declare_unknown_names;
+use super::schema_edit::{declare_unknown_names, list_objects};
 use super::{EXPORT_STAMP, EXPORT_STAMP_OFFSET};
 
 const HEADER_SIZE: usize = 100;
@@ -109,6 +110,24 @@ impl SourceFile {
                    WHERE instr(sql, column1)";
         // The engine leaves the counter at 1, and a portable export raises it once.
         Ok(u32::from_be_bytes(change_counter) <= 2 && self.connection.prepare(sql)?.exists([])?)
+    }
+
+    /// Returns the cluster version that the file needs, and describes an object that an earlier one would misread.
+    pub fn find_required_version(&self) -> anyhow::Result<Option<(u16, String)>> {
+        if let Some(object) = (list_objects(&self.connection)?.iter())
+            .find(|it| it.sql.contains("/*tenure") && needs_version_7(&it.sql))
+        {
+            return Ok(Some((7, object.to_string())));
+        }
+        if let Ok(mut statement) = self.connection.prepare(TYPE_DEFINITION_QUERY) {
+            for row in statement.query_map([], |row| <(String, String)>::try_from(row))? {
+                let (name, definition) = row?;
+                if needs_version_7(&definition) {
+                    return Ok(Some((7, format!("type \"{name}\""))));
+                }
+            }
+        }
+        Ok(None)
     }
 
     pub fn needs_conversion(&self) -> anyhow::Result<bool> {

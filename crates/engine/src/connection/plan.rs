@@ -56,8 +56,8 @@ pub struct Plan {
     /// A column of unknown type is described as text, which can represent any value.
     pub columns: Rc<[Column]>,
     pub(super) untyped_column_indexes: Vec<usize>,
-    /// The [`checksum_names`] and the [`checksum_modifiers`] of `columns`.
-    pub(super) column_checksums: [u32; 2],
+    /// The [`checksum_names`] and both [`checksum_modifiers`] of `columns`.
+    pub(super) column_checksums: [u32; 3],
     pub effects: Effects,
     pub(super) descriptor: OnceCell<PlanDescriptor>,
     pub(super) program_use: ProgramUse,
@@ -174,7 +174,11 @@ impl Plan {
             statement: statement.map(RefCell::new),
             steps,
             fetch_plans: Default::default(),
-            column_checksums: [checksum_names(&columns), checksum_modifiers(&columns)],
+            column_checksums: [
+                checksum_names(&columns),
+                checksum_modifiers(&columns, false),
+                checksum_modifiers(&columns, true),
+            ],
             columns: columns.into(),
             untyped_column_indexes,
             effects,

@@ -25,6 +25,9 @@ const TYPICAL_DESCRIPTION_SIZE: usize = 1024;
 /// prepares the statement.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct LiteralContext {
+    /// Every writer accepts a [`checksum_modifiers`] that includes expressions.
+    #[serde(skip)]
+    pub can_check_expressions: bool,
     pub time_zone: TimeZoneId,
     pub transaction_number: u32,
     /// The start of the transaction, if the writer has reported it.
@@ -210,11 +213,13 @@ impl Prepared {
 
     fn get_name_checksum(&self) -> Option<u32> {
         let columns = &self.description.get()?.columns;
-        Some(
-            *self
-                .name_checksum
-                .get_or_init(|| checksum_modifiers(columns)),
-        )
+        Some(*self.name_checksum.get_or_init(|| {
+            let has_inferred_type = self.get_parameter_types() != self.declared_types;
+            checksum_modifiers(
+                columns,
+                self.context.can_check_expressions && !has_inferred_type,
+            )
+        }))
     }
 
     /// Returns the size of the description, or a typical one if it is not known yet.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, TransactionMode};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::routines::may_call_stored_routine;
 use tenure_sql_core::settings::TRANSACTION_AGE_ENTRY;
 use tenure_sql_core::{
@@ -58,6 +58,7 @@ impl Transaction {
 impl Session {
     pub(super) fn get_literal_context(&self) -> LiteralContext {
         LiteralContext {
+            can_check_expressions: self.handle.get_cluster_version() >= ClusterVersion(7),
             time_zone: self.parameters.get_time_zone(),
             transaction_number: self.transaction_number,
             transaction_time_us: self.state.transaction_time_us,

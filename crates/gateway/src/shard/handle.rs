@@ -180,9 +180,13 @@ impl SessionHandle {
         Some(handle)
     }
 
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.shard.node.get_secret().get_cluster_version()
+    }
+
     /// See [`Router::limit_first_answer`].
     pub fn limit_first_answer(&self, remaining_login_time: Duration) {
-        if self.shard.node.get_secret().get_cluster_version() >= ClusterVersion(7) {
+        if self.get_cluster_version() >= ClusterVersion(7) {
             self.shard.update_router(self.database, |router, _| {
                 router.limit_first_answer(self.id, remaining_login_time)
             });
