@@ -138,6 +138,7 @@ test("every operation's reply matches its schema", async () => {
   for (const operationId of ["beginDrain", "endDrain"]) await callOperation(operationId, { id: "compute-large-1" });
   await callOperation("replaceProcess", { id: "gateway-1" });
   const backup = await callOperation("backUpCatalog");
+  await callOperation("releaseHistory");
   // These succeed only after a failure, as in tests/recovery.
   await callOperation("restoreCatalog", { body: { backup, acceptors: [] }, isRefused: true });
   for (const operationId of ["removeNode", "trustDisk"]) await callOperation(operationId, { id: "acceptor-1", isRefused: true });

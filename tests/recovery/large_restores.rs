@@ -58,11 +58,12 @@ async fn first_upload_that_lands_after_the_restore_stays_hidden() {
             cluster.start_node(&node.id);
         }
         cluster.get("/v1/nodes").await.expect_status(200);
-        restore_backup(&cluster, ACCEPTORS).await;
+        restore_with_trusted_disks(&cluster, ACCEPTORS).await;
 
         copy_directory(&delayed_directory, &directory);
         if restores_again {
-            wipe_and_restore(&cluster).await;
+            wipe_nodes(&cluster, "controller").await;
+            restore_with_trusted_disks(&cluster, ACCEPTORS).await;
         }
         let sql = "CREATE TABLE entries (id BIGINT)";
         assert_eq!(count_tables_after(&cluster, &ledger.database, sql).await, 1);

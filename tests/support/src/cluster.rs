@@ -76,6 +76,8 @@ impl TestCluster {
     pub async fn start_from_archive(archive_path: &Path, arguments: &[&str]) -> Self {
         let mut cluster = Self::new(arguments, &[]);
         cluster.extract_archive(archive_path, &[]);
+        // The archive has its controllers' former ports, where another test may run a copy of it.
+        let _ = std::fs::remove_file(cluster.directory.path().join("cluster-secret"));
         cluster.start_again().await;
         cluster
     }
