@@ -46,6 +46,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [How many short reads go to a worker](decisions/engine/worker-batch-length.md)
 - [Reads on worker threads](decisions/engine/worker-threads.md)
 - [Writes that miss the cache](decisions/engine/write-misses.md)
+- [A second thread writes a busy shard's sockets](decisions/engine/write-thread.md)
 - [The writer's cache misses](decisions/engine/writer-cache-misses.md)
 - [The writer's CPU with write buffers](decisions/engine/writer-cpu.md)
 
@@ -134,6 +135,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Advisory locks](decisions/transactions/advisory-locks.md)
 - [Batches of autocommit statements](decisions/transactions/autocommit-batches.md)
 - [Indexes beside writes](decisions/transactions/concurrent-indexes.md)
+- [Divided turns for a hot row](decisions/transactions/divided-turns.md)
 - [Foreign keys over orphans](decisions/transactions/foreign-key-orphans.md) (superseded)
 - [A queue for foreign key actions and checks](decisions/transactions/foreign-key-queue.md)
 - [Why write buffers fell behind on a hot row](decisions/transactions/hot-row.md)
