@@ -205,6 +205,8 @@ async fn a_cluster_keeps_its_pages_in_s3() {
     cluster.get("/v1/databases/shop").await.expect_status(404);
     assert_eq!(count_stored_items(&cluster, &child).await, 24_000);
     delete_database(&cluster, "child").await;
+    let output = cluster.run_cli(&["catalog", "release-history"]).await;
+    assert!(output.status.success(), "{}", get_stderr(&output));
     wait_until("no layer is left", async || {
         server.count_objects(&http, &layers).await == 0
     })
