@@ -20,9 +20,6 @@ use super::Call;
 use super::writer::{build_election, build_writer_spec};
 use crate::catalog::{Assignment, Catalog, Database};
 
-/// The catalog is locked while it applies a batch, and the first clients wait for one batch only.
-pub const MAX_FAILOVER_BATCH_LENGTH: usize = 2048;
-
 fn has_batches(catalog: &Catalog) -> bool {
     catalog.get_version() >= ClusterVersion(7) && !catalog.is_restoring()
 }

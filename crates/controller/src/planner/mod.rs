@@ -44,7 +44,7 @@ pub use autoscaler::{
     THREAD_SAMPLE_INTERVAL, ThreadReports,
 };
 pub use calls::{Call, CallId, Reply};
-pub use failovers::{MAX_FAILOVER_BATCH_LENGTH, list_lost_databases, plan_announcements};
+pub use failovers::{list_lost_databases, plan_announcements};
 pub use failure_detector::{
     FailureDetector, PROBE_INTERVAL, ProbeResult, ProbeTarget, grade_round_trip,
 };

@@ -7,7 +7,7 @@ use tenure_protocol::DatabaseId;
 
 #[derive(Debug)]
 pub(super) struct OperationQueue {
-    max_running_count: usize,
+    pub max_running_count: usize,
     /// An operation that takes longer is waiting for a node, and no longer counts toward the limit.
     timeout: Duration,
     waiting_ids: BTreeSet<DatabaseId>,
@@ -41,6 +41,15 @@ impl OperationQueue {
 
     pub fn enqueue_operation(&mut self, id: DatabaseId) {
         self.waiting_ids.insert(id);
+    }
+
+    pub fn remove_waiting_id(&mut self, id: DatabaseId) {
+        self.waiting_ids.remove(&id);
+    }
+
+    /// Returns `None` unless the operation is running.
+    pub fn get_start_time(&self, id: DatabaseId) -> Option<Duration> {
+        Some(*self.deadlines.get(&id)? - self.timeout)
     }
 
     /// It ignores the limit.

@@ -13,8 +13,11 @@ use super::operation_queue::OperationQueue;
 use super::{Plan, iter_unsettled_databases};
 use crate::catalog::{Assignment, Catalog, Database, DatabaseCommand, Nodes};
 
-/// A writer that a client waits for shares its thread and its page servers with these.
-const MAX_CONCURRENT_FAILOVER_COUNT: usize = 128;
+/// A writer that a client waits for shares its thread and its page servers with the concurrent
+/// failovers. So their limit grows by one with each that is quick, and loses a quarter with any other.
+const MIN_FAILOVER_LIMIT: usize = 16;
+const MAX_FAILOVER_LIMIT: usize = 512;
+const QUICK_FAILOVER_TIME: Duration = Duration::from_millis(400);
 /// For each writer of a batch, the queue leaves this time to the clients that have waited for the verdict.
 const BACKLOG_TIME_PER_WRITER: Duration = Duration::from_micros(250);
 const MAX_BACKLOG_TIME: Duration = Duration::from_millis(1500);
@@ -40,7 +43,7 @@ pub struct ScanQueue {
 impl Default for ScanQueue {
     fn default() -> Self {
         Self {
-            failovers: OperationQueue::new(MAX_CONCURRENT_FAILOVER_COUNT, FAILOVER_TIMEOUT),
+            failovers: OperationQueue::new(MIN_FAILOVER_LIMIT, FAILOVER_TIMEOUT),
             running_ids: Vec::new(),
             stopped_ids: Vec::new(),
             background_id: None,
@@ -96,6 +99,9 @@ impl ScanQueue {
     pub fn yield_to_clients(&mut self, writer_count: usize, now: Duration) {
         let duration = BACKLOG_TIME_PER_WRITER.saturating_mul(writer_count as u32);
         self.held_until = self.held_until.max(now + duration.min(MAX_BACKLOG_TIME));
+        if writer_count > 0 {
+            self.failovers.max_running_count = MIN_FAILOVER_LIMIT;
+        }
     }
 
     /// Returns the next database to plan. A stopped one needs `has_spare_capacity`.
@@ -124,13 +130,23 @@ impl ScanQueue {
         // The failovers that clients wait for use up the limit of the others.
         if let Some(DatabaseCommand::FailOver(_)) = plan.command {
             self.failovers.start_operation(id, now);
-        } else if self.failovers.is_running(id) {
-            let assignment = catalog.get_database(id).and_then(Database::get_assignment);
-            if assignment.is_none_or(|it| {
-                it.serving_term.is_some() && !catalog.get_nodes().is_lost(&it.writer)
-            }) {
-                self.failovers.finish_operation(id);
-            }
+        } else if (catalog.get_database(id).and_then(Database::get_assignment))
+            .is_none_or(|it| it.serving_term.is_some() && !catalog.get_nodes().is_lost(&it.writer))
+        {
+            self.finish_failover(id, now);
+        }
+    }
+
+    fn finish_failover(&mut self, id: DatabaseId, now: Duration) {
+        let failovers = &mut self.failovers;
+        failovers.remove_waiting_id(id);
+        if let Some(start_time) = failovers.get_start_time(id) {
+            let limit = match now < start_time + QUICK_FAILOVER_TIME {
+                true => failovers.max_running_count + 1,
+                false => failovers.max_running_count * 3 / 4,
+            };
+            failovers.max_running_count = limit.clamp(MIN_FAILOVER_LIMIT, MAX_FAILOVER_LIMIT);
+            failovers.finish_operation(id);
         }
     }
 

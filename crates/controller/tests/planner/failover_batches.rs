@@ -7,7 +7,7 @@ use tenure_controller::catalog::{
     Assignment, Catalog, Command, DatabaseCommand, FailoverBatch, Health, HealthChange,
 };
 use tenure_controller::planner::{
-    Call, Placer, ScanQueue, list_lost_databases, plan_announcements,
+    Call, Placer, Plan, ScanQueue, list_lost_databases, plan_announcements,
 };
 use tenure_protocol::messages::compute_control::ComputeRequest;
 use tenure_protocol::messages::controller::WriterRequest;
@@ -238,16 +238,42 @@ fn late_phases_reach_their_handoff_after_a_batch() {
 }
 
 #[test]
-fn pending_writers_without_a_client_start_after_the_backlog_and_a_few_at_a_time() {
+fn pending_writers_without_a_client_start_after_the_backlog_and_more_at_once_while_quick() {
     let (mut catalog, ids) = create_lost_databases(2000);
     fail_over_writers(&mut catalog);
     let mut queue = ScanQueue::default();
     queue.yield_to_clients(ids.len(), Duration::ZERO);
     assert_eq!(queue.scan_catalog(&catalog, |id| id == ids[7]), [ids[7]]);
     assert_eq!(queue.poll_database(true, Duration::ZERO), None);
-    let now = queue.get_deadline(Duration::ZERO).unwrap();
-    assert_eq!(
-        std::iter::from_fn(|| queue.poll_database(true, now)).count(),
-        128
+    let mut now = queue.get_deadline(Duration::ZERO).unwrap();
+    for (expected_count, duration_ms) in [(16, 100), (32, 100), (64, 1000), (16, 1000), (16, 0)] {
+        let started_ids = Vec::from_iter(std::iter::from_fn(|| queue.poll_database(true, now)));
+        assert_eq!(started_ids.len(), expected_count);
+        now += Duration::from_millis(duration_ms);
+        for id in started_ids {
+            report_serving(&mut catalog, id);
+            queue.record_pass(&catalog, id, &Plan::default(), now);
+        }
+    }
+}
+
+#[test]
+fn batches_that_are_placed_together_do_not_all_fill_the_emptier_node() {
+    let (mut catalog, ids) = create_lost_databases(6000);
+    let mut batch = Placer::default().place_failovers(&catalog, &ids[..1800]);
+    batch
+        .groups
+        .iter_mut()
+        .for_each(|it| it.target.node = "small-2".into());
+    apply_batch(&mut catalog, batch);
+    let batches = Vec::from_iter(Placer::default().iter_failover_batches(&catalog, &ids[1800..]));
+    assert_eq!(batches.len(), 3);
+    batches
+        .into_iter()
+        .for_each(|batch| apply_batch(&mut catalog, batch));
+    let writer_count = catalog.get_nodes()[&"small-3".into()].database_count;
+    assert!(
+        (2900..=3100).contains(&writer_count),
+        "{writer_count} writers"
     );
 }

@@ -309,7 +309,7 @@ fn after_a_zones_loss_waiting_clients_go_first_then_other_failovers_then_paced_c
             (queue.poll_database(true, now)).inspect(|id| run_pass(queue, catalog, *id, now))
         }))
     };
-    for expected_count in [128; 8] {
+    for expected_count in [16, 32, 64, 128, 256, 512] {
         let ids = run_due_passes(&mut queue, &catalog, Duration::ZERO);
         assert_eq!(ids.len(), expected_count);
         for id in ids {
@@ -334,7 +334,7 @@ fn after_a_zones_loss_waiting_clients_go_first_then_other_failovers_then_paced_c
     }
     assert_eq!(
         run_due_passes(&mut queue, &catalog, Duration::ZERO).len(),
-        75 + 1001
+        91 + 1001
     );
     assert!(queue.get_deadline(Duration::ZERO).is_some());
     for (seconds, expected_count) in [(1, 1001), (2, 198)] {

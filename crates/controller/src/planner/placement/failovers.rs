@@ -7,18 +7,40 @@ use std::collections::BTreeSet;
 
 use tenure_protocol::{DatabaseId, Role, Size};
 
-use super::{Placer, place_edit};
+use super::{PendingLoads, Placer, place_edit};
 use crate::catalog::{Catalog, Database, DatabaseCommand, FailoverBatch, FailoverGroup};
 
+/// The catalog is locked while it applies a batch, and the first clients wait for one batch only.
+const MAX_BATCH_LENGTH: usize = 2048;
 /// With at least this many choices, the targets' loads are as even as with one for each database.
 const MIN_CHOICE_COUNT: usize = 128;
 
 impl Placer {
     /// Omits the databases that have no writer, or no target.
     pub fn place_failovers(&self, catalog: &Catalog, ids: &[DatabaseId]) -> FailoverBatch {
+        let mut pending_loads = self.pending_loads.lock().clone();
+        self.place_batch(catalog, ids, &mut pending_loads)
+    }
+
+    /// Like [`Self::place_failovers`]. Each batch counts the earlier ones, which `catalog` lacks.
+    pub fn iter_failover_batches(
+        &self,
+        catalog: &Catalog,
+        ids: &[DatabaseId],
+    ) -> impl Iterator<Item = FailoverBatch> {
+        let mut pending_loads = self.pending_loads.lock().clone();
+        (ids.chunks(MAX_BATCH_LENGTH))
+            .map(move |ids| self.place_batch(catalog, ids, &mut pending_loads))
+    }
+
+    fn place_batch(
+        &self,
+        catalog: &Catalog,
+        ids: &[DatabaseId],
+        pending_loads: &mut PendingLoads,
+    ) -> FailoverBatch {
         let compute_nodes = catalog.get_nodes().iter_role(Role::Compute);
         let faulty_peers = BTreeSet::from_iter(compute_nodes.flat_map(|it| it.link_faults.keys()));
-        let mut pending_loads = self.pending_loads.lock().clone();
         let describe_database = |id: &DatabaseId| {
             let database: &Database = catalog.get_database(*id)?;
             let writer = &database.get_assignment()?.writer.location;
@@ -44,7 +66,7 @@ impl Placer {
             .filter_map(|group| {
                 let (_, database, writer) = group[0];
                 let command = DatabaseCommand::FailOver(writer);
-                let placement = place_edit(catalog, &pending_loads, database, &command, None)?;
+                let placement = place_edit(catalog, pending_loads, database, &command, None)?;
                 pending_loads.add_placement(&placement, group.len() as i32);
                 let target = placement.shard?;
                 let mut shared_loads = self.pending_loads.lock();
