@@ -10,6 +10,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Cluster versions](decisions/control-plane/cluster-versions.md)
 - [Deciding that a node is down](decisions/control-plane/controller-failure-detection.md)
 - [Operations that a new leader resumes](decisions/control-plane/controller-planner.md)
+- [Failover in batches](decisions/control-plane/failover-batches.md)
 - [Migrating every database's schema](decisions/control-plane/fleet-migration.md)
 - [Autoscaling, admission and the fleet scenarios](decisions/control-plane/fleet.md)
 - [A restored catalog deletes nothing until the operator says so](decisions/control-plane/held-history.md)
@@ -380,6 +381,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A statement got the parameter types of another schema](bugs/gateway/description-of-other-search-path.md)
 - [An empty block after a lost transaction's `COMMIT` confirmed it](bugs/gateway/empty-block-confirms-lost-commit.md)
 - [A write committed after its `BEGIN` had failed](bugs/gateway/failed-begin.md)
+- [A first statement waited as long again as its login](bugs/gateway/first-statement-waits-again.md)
 - [An idle listener got nothing after psycopg's `executemany`](bugs/gateway/flush-after-sync.md)
 - [A timeout during a handoff rolled back a transaction at `ROLLBACK TO`](bugs/gateway/held-savepoint-step.md)
 - [A failed HTTP query committed rows at cluster version 4](bugs/gateway/http-write-at-version-4.md)
