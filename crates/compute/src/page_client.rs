@@ -260,31 +260,39 @@ impl PageClient {
         )
     }
 
-    async fn wait_before_hedge(&self, peer: &Peer, request: &PageServerRequest, delay: Duration) {
+    async fn wait_before_hedge(
+        &self,
+        peer: &Peer,
+        request: &PageServerRequest,
+        mut delay: Duration,
+    ) {
         let started_at = Instant::now();
         sleep(delay / 2).await;
-        let is_waiting_for_store = match request {
-            PageServerRequest::GetPages {
-                source,
-                last_written_lsn,
-                ..
-            } if delay < STORE_HEDGE_DELAY => {
-                let request = PageServerRequest::GetProgress(vec![source.clone()]);
-                let call = Box::pin(self.call(peer, &request, CALL_TIMEOUT));
-                matches!(timeout(delay / 2, call).await, Ok(Ok(PageServerResponse::Progress(reports)))
-                    if reports.first().is_some_and(|it| it.ingested_lsn >= *last_written_lsn))
-            }
-            _ => false,
+        if delay < STORE_HEDGE_DELAY
+            && timeout(delay / 2, Box::pin(self.has_required_log(peer, request))).await == Ok(true)
+        {
+            delay = STORE_HEDGE_DELAY;
+        }
+        sleep_until(started_at + delay).await;
+    }
+
+    /// Returns whether `request` is for pages, and `peer` answers that it has ingested enough for it.
+    async fn has_required_log(&self, peer: &Peer, request: &PageServerRequest) -> bool {
+        let PageServerRequest::GetPages {
+            source,
+            last_written_lsn,
+            ..
+        } = request
+        else {
+            return false;
         };
-        sleep_until(
-            started_at
-                + if is_waiting_for_store {
-                    STORE_HEDGE_DELAY
-                } else {
-                    delay
-                },
-        )
-        .await;
+        let request = PageServerRequest::GetProgress(vec![source.clone()]);
+        let Ok(PageServerResponse::Progress(reports)) =
+            self.call(peer, &request, CALL_TIMEOUT).await
+        else {
+            return false;
+        };
+        (reports.first()).is_some_and(|it| it.ingested_lsn >= *last_written_lsn)
     }
 
     async fn read_hedged(
