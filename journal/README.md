@@ -108,6 +108,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 ## decisions/storage
 
+- [Cold caches and a remote object store](decisions/storage/cold-caches.md)
 - [No periodic work for idle databases](decisions/storage/idle-ticks.md)
 - [Branches, imports and retention](decisions/storage/page-branches.md)
 - [Freeing a deleted database's space](decisions/storage/page-deletion.md)
