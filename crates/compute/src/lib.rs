@@ -86,7 +86,7 @@ pub struct Options {
     /// The number of threads that run long queries. With 0, those run on the writers' threads [default: 2, 4 or 8, by size, and at least twice --threads]
     #[arg(long, env = "TENURE_WORKERS", value_name = "N")]
     pub workers: Option<u16>,
-    /// The number of threads that apply the commits of writers with a backlog [default: 0]
+    /// The number of threads that apply the commits of writers with a backlog [default: one for each thread of a medium or large node with 4 cores]
     #[arg(long, env = "TENURE_EXECUTORS", value_name = "N")]
     pub executors: Option<u16>,
     /// A batch of fewer commits is applied on its writer's thread. Tests set 1, which costs CPU and latency
@@ -143,7 +143,8 @@ pub fn run(options: Options) -> Result<(), Error> {
         min_query_time: MIN_WORKER_QUERY_TIME,
         min_batch_length: MIN_WORKER_BATCH_LENGTH,
     });
-    let executor_count = options.executors.unwrap_or(0);
+    let executor_count =
+        (options.executors).unwrap_or(resources.default_executors_per_shard * shard_count);
     let (pool, executors) = WorkerPool::new(executor_count.into());
     let defaults = ExecutorConfig::new(Box::leak(Box::new(pool)));
     engine_config.executors = (executor_count > 0).then_some(ExecutorConfig {

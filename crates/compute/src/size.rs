@@ -11,6 +11,8 @@ use std::time::Duration;
 use tenure_protocol::Size;
 
 const MAX_DEFAULT_SHARD_COUNT: usize = 4;
+/// Without a spare core, an executor would only delay its writer.
+const MIN_EXECUTOR_CORE_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
@@ -21,6 +23,8 @@ pub struct Resources {
     /// How many worker threads the queries of one database may use at the same time.
     pub max_workers_per_database: u16,
     pub default_shard_count: u16,
+    /// A writer applies one batch at a time, so each thread needs at most one executor.
+    pub default_executors_per_shard: u16,
     pub default_max_writers_per_shard: u32,
 }
 
@@ -37,6 +41,9 @@ impl Resources {
             time_slice: Duration::from_micros(time_slice_us),
             max_workers_per_database: size.get_core_count(),
             default_shard_count: core_count.clamp(min_shard_count, MAX_DEFAULT_SHARD_COUNT) as u16,
+            default_executors_per_shard: u16::from(
+                size != Size::Small && core_count >= MIN_EXECUTOR_CORE_COUNT,
+            ),
             default_max_writers_per_shard,
         }
     }
