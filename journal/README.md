@@ -32,16 +32,19 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [Reusing freed blocks](decisions/engine/allocator.md)
 - [Bulk loads and cache misses](decisions/engine/bulk-loads-and-misses.md)
+- [One commit queue, and an executor that applies its batches](decisions/engine/commit-queue.md)
 - [What a connection keeps from an older snapshot](decisions/engine/connection-reuse.md)
 - [A cursor is one enum of states, and a repeated query has a checksum](decisions/engine/cursor-states.md)
 - [The engine's commit path](decisions/engine/engine-commit-path.md)
 - [Snapshots and conflicts in the engine](decisions/engine/engine-isolation.md)
 - [Huge pages on compute](decisions/engine/huge-pages.md)
+- [The commit index keeps the keys of evicted commits](decisions/engine/key-log.md)
 - [Notifications are a queue in the writer's memory, which sessions read by position](decisions/engine/notifications.md)
 - [Warming a writer that has no predecessor](decisions/engine/prefetch.md)
 - [Short reads that miss the cache](decisions/engine/read-misses.md)
 - [Read-only logins and the size limit](decisions/engine/read-only-logins-and-size-limit.md)
 - [CPU for each request outside the engine](decisions/engine/request-cpu.md)
+- [Long statements wait in run queues](decisions/engine/run-queues.md)
 - [One statement pipeline and one checkpoint](decisions/engine/statement-pipeline.md)
 - [Isolating tenants that share a process](decisions/engine/tenant-isolation.md)
 - [How many short reads go to a worker](decisions/engine/worker-batch-length.md)
@@ -191,6 +194,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Audit of transactions as write buffers](measurements/write-buffer-audit.md)
 - [Review of the tests that write buffers loosened](measurements/write-buffer-test-review.md)
 - [Write buffers against the last release](measurements/write-buffers.md)
+- [Where a saturated writer's thread spends its time](measurements/writer-under-load.md)
 
 ## bugs/clocks
 
@@ -824,6 +828,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A pending login used an outdated password and failure budget](bugs/shared-resources/pending-logins.md)
 - [A huge FTS5 document still delayed other databases](bugs/shared-resources/pending-terms-freed-without-yield.md)
 - [Cached plans filled a compute node's working memory](bugs/shared-resources/plan-cache-fills-memory.md)
+- [A nearly idle neighbour made each large insert wait 5 s](bugs/shared-resources/quiet-neighbour-pauses-large-values.md)
 - [Each raised SQLSTATE became a series of the gateway's metrics](bugs/shared-resources/raised-codes-in-metrics.md)
 - [One database could take all of a gateway's connections](bugs/shared-resources/released-sessions-fill-gateway.md)
 - [A rename under a large view held its writer's thread](bugs/shared-resources/rename-holds-the-thread.md)
@@ -834,6 +839,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A sort of small rows slept for a light neighbour](bugs/shared-resources/sort-sleeps-for-neighbour.md)
 - [One call of SQLite stalled or ended a compute node](bugs/shared-resources/sqlite-calls-without-yield.md)
 - [A bulk insert or a cast overflowed a compute node's stack](bugs/shared-resources/statement-stack-overflow.md)
+- [Throughput fell to a tenth once sessions outnumbered connections](bugs/shared-resources/throughput-falls-with-sessions.md)
 - [A silent acceptor made every writer tick](bugs/shared-resources/ticks-for-silent-acceptor.md)
 - [Deep expressions left uncharged stacks, and their translations took no turns](bugs/shared-resources/translation-stacks.md)
 - [Batched updates took row locks without a limit](bugs/shared-resources/unbounded-row-locks.md)

@@ -91,4 +91,4 @@ A fifth series has 5700839b, the last commit that changed the product. The host 
 | Autocommit writes/s | 83,787, 69,492, 90,144 | 94,703, 86,961, 85,208 |
 | 100 databases, commits/s | 136,980, 124,982, 145,882 | 151,340, 149,610, 133,289 |
 
-The serializable peaks lost 8-16%, a handoff takes 17% longer, and the longest waits rose by about 25 ms, with a handoff and without one. Those ranges do not overlap, and the others do. No profile was taken.
+The serializable peaks lost 8-16%, a handoff takes 17% longer, and the longest waits rose by about 25 ms, with a handoff and without one. Those ranges do not overlap, and the others do. A [later profile](writer-under-load.md) found no single cause.

@@ -5,7 +5,7 @@
 //! similar run time, and never for a much longer one.
 //!
 //! A queue is served in order of arrival. Its oldest waiter is the next to time out, however, so once waiters
-//! time out, the newest one goes first. `journal/decisions/engine/run-queues.md` has the measurements.
+//! time out, the newest one goes first. `journal/decisions/engine/run-queues.md` has the reasons.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
