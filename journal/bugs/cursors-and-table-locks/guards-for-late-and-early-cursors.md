@@ -11,10 +11,11 @@
 | A locking cursor on a temp table returned deleted rows | The resolver names the tables whose keys it omits, and an update or delete there marks the cursor | Any write, which includes inserts |
 | A `STABLE` function in a rechecked row saw later commits | The trees that its queries open must be unchanged | Any recheck that calls a routine |
 | A serializable `SKIP LOCKED` cursor omitted an updated row | It is stale, as without `SKIP LOCKED`, unless it was deleted | Any changed row. That failed a worker whose next job another had finished |
-| `TRUNCATE`, `DROP TABLE` or a rewrite succeeded under an own cursor | A schema change that writes one of its trees gets `55006` | Every portal. A gateway keeps the unnamed one open across a simple query, where PostgreSQL closes it, so asyncpg's `fetchval` would fail a later `TRUNCATE` |
+| `TRUNCATE`, `DROP TABLE` or a rewrite succeeded under an own cursor | A schema change that writes one of its tables gets `55006` | Every portal. A gateway keeps the unnamed one open across a simple query, where PostgreSQL closes it, so asyncpg's `fetchval` would fail a later `TRUNCATE` |
 
 The last guard first had two false refusals, from cursors that a gateway forgets without closing them: one in a failed request, and a declared unnamed portal
-before a simple query. A rollback to a savepoint now closes the first kind, and the gateway the second.
+before a simple query. A rollback to a savepoint now closes the first kind, and the gateway the second. A tester (a model) found a third:
+a cursor on a sequence reads an internal table that every definition writes. The guard now covers only the tables that the query names.
 
 **Cost.** A cursor that starts at its first fetch now postpones a handoff until then at every isolation level, not only under `READ COMMITTED`.
 

@@ -16,6 +16,16 @@ to a connection, so no other thread could run the statement between them.
 
 None of them awaits or uses a connection. `statement/tests.rs` runs them with a `StatementAccess` that it calls directly, as the replay of a trace would.
 
+**Cost.** The example `commit_cost` of 4a1ee97e and of d7c18c7a, in release builds without LTO. The times are medians and ranges of six simultaneous pairs on a
+machine that was compiling, so they only exclude a large change. The instructions are one run under Cachegrind, with the setup, and with extra yields from its slow clock.
+
+| Workload | µs before | µs after | Instructions after, relative |
+| --- | --- | --- | --- |
+| `read` | 2.11 (1.74-2.32) | 2.07 (1.75-2.37) | |
+| `write` | 7.09 (5.93-7.99) | 7.46 (6.36-8.55) | 0.994 |
+| `begin, read, write, commit` | 10.5 (8.9-10.9) | 10.9 (9.9-12.0) | 0.996 |
+| `application` | 36.8 (31.6-41.0) | 38.1 (30.6-42.2) | |
+
 **Options not taken.**
 
 - *Locks in the checkpoint.* A restarted statement keeps its locks, a savepoint releases them and restores read locks, and an exception block never releases any.

@@ -41,17 +41,33 @@ pub fn must_postpone_start(scope: &TransactionScope<'_>, plan: &Plan) -> bool {
     plan.translation.advisory_call.is_some() || !plan.is_streamable_query() && !can_read_input
 }
 
+/// Precedes the start of `plan` for a `DECLARE`, which can take the session's connection.
+pub fn list_cursor_tables(scope: &mut TransactionScope<'_>, plan: &Plan) -> CursorTables {
+    let savepoint_count = scope.transaction.savepoints.len().into();
+    let (handle, names) = (
+        &scope.get_connection().handle,
+        &plan.table_use.read_main_tables,
+    );
+    CursorTables {
+        trees: plan.list_trees(),
+        user_tables: (names.iter().filter_map(|name| handle.find_table_tree(name))).collect(),
+        table_use: plan.table_use.clone(),
+        has_reading_call: plan.calls_stable_routine(),
+        savepoint_count,
+    }
+}
+
 /// Turns `portal`, for which `plan` has produced no row, into that of a `DECLARE`.
-pub fn declare_portal(scope: &mut TransactionScope<'_>, plan: &Plan, portal: &mut Portal) {
+pub fn declare_portal(
+    scope: &mut TransactionScope<'_>,
+    plan: &Plan,
+    tables: CursorTables,
+    portal: &mut Portal,
+) {
     if plan.translation.advisory_call.is_some() {
         return;
     }
-    portal.tables = Some(Rc::new(CursorTables {
-        trees: plan.list_trees(),
-        table_use: plan.table_use.clone(),
-        has_reading_call: plan.calls_stable_routine(),
-        savepoint_count: scope.transaction.savepoints.len().into(),
-    }));
+    portal.tables = Some(Rc::new(tables));
     portal.awaits_declaring_close = true;
     portal.state = match std::mem::take(&mut portal.state) {
         CursorState::Streaming(query) => CursorState::DeclaredQuery(query),

@@ -11,7 +11,7 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::routines::create_unsupported_error;
 use tenure_transaction::{Key, KeyRange, ReadSet, TreeId};
 
-use crate::sqlite::{SCHEMA_TREE, VIEW_AND_TRIGGER_TREE};
+use crate::sqlite::VIEW_AND_TRIGGER_TREE;
 use crate::statement::scope::TransactionScope;
 use crate::transaction::{Continuation, CursorState, Portal, PostponedStart};
 
@@ -59,9 +59,7 @@ pub fn check_cursor_tables(
     written_trees: &BTreeSet<TreeId>,
 ) -> Result<(), SqlError> {
     let tables = scope.transaction.portals.iter().flat_map(|it| &it.tables);
-    if !(tables.flat_map(|it| it.trees.iter().flatten()))
-        .any(|tree| *tree != SCHEMA_TREE && written_trees.contains(tree))
-    {
+    if !(tables.flat_map(|it| &it.user_tables)).any(|tree| written_trees.contains(tree)) {
         return Ok(());
     }
     let message = "cannot drop, truncate or rewrite a table because it is being used by active queries in this session";

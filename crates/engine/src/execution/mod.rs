@@ -27,7 +27,7 @@ pub use self::description::describe_statement;
 use crate::connection::{Connection, Plan};
 use crate::cursor::calls::{check_pending_plan, prepare_fetch};
 use crate::cursor::declaration::{
-    declare_portal, encode_declared_values, is_declaration, must_postpone_start,
+    declare_portal, encode_declared_values, is_declaration, list_cursor_tables, must_postpone_start,
 };
 use crate::cursor::portal::{check_settings_checksum, get_max_row_count};
 use crate::cursor::row_locks::check_pending_locks;
@@ -177,6 +177,7 @@ async fn run_cursor_plan(
         None => {}
     }
     let is_declaration = is_declaration(Some(limit), scope.later_steps);
+    let tables = is_declaration.then(|| list_cursor_tables(scope, &plan));
     let mut statement = match is_declaration && must_postpone_start(scope, &plan) {
         true => StartedStatement {
             description: (execution.result_types.is_none()).then(|| describe_plan(&plan, &[])),
@@ -192,8 +193,8 @@ async fn run_cursor_plan(
                 page_row_position: scope.transaction.page_rows.get_position(),
             })
         });
-        if is_declaration {
-            declare_portal(scope, &plan, portal);
+        if let Some(tables) = tables {
+            declare_portal(scope, &plan, tables, portal);
         }
     }
     Ok(statement)

@@ -78,6 +78,8 @@ pub struct TableUse {
     pub inserted_tables: BTreeSet<(bool, String)>,
     /// The names of the temp tables that it reads, and of any table of which it uses no column.
     pub read_temp_tables: BTreeSet<String>,
+    /// Like `read_temp_tables`, for the main database. It omits internal tables.
+    pub read_main_tables: BTreeSet<String>,
 }
 
 #[derive(Default)]
@@ -113,8 +115,13 @@ impl Authorizer {
                 .extend(trigger_or_view.map(String::from));
             if action == ffi::SQLITE_INSERT {
                 (table_use.inserted_tables).insert((schema == Some("temp"), first.to_owned()));
-            } else if action == ffi::SQLITE_READ && matches!(schema, None | Some("temp")) {
-                table_use.read_temp_tables.insert(first.to_owned());
+            } else if action == ffi::SQLITE_READ {
+                if matches!(schema, None | Some("temp")) {
+                    table_use.read_temp_tables.insert(first.to_owned());
+                }
+                if matches!(schema, None | Some("main")) && !first.starts_with("sqlite_") {
+                    table_use.read_main_tables.insert(first.to_owned());
+                }
             }
         }
         let is_listed = |names: &[&str]| names.iter().any(|name| name.eq_ignore_ascii_case(second));

@@ -134,6 +134,8 @@ pub struct PendingCalls {
 pub struct CursorTables {
     /// The trees of the main database that its own statement opens. `None` if some are unknown.
     pub trees: Option<Vec<TreeId>>,
+    /// The tables of the main database that it reads, without internal ones.
+    pub user_tables: Vec<TreeId>,
     /// Has the names of its temp tables.
     pub table_use: Rc<TableUse>,
     /// It calls a routine that can read any other table at its snapshot.

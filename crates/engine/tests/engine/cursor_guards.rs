@@ -220,6 +220,36 @@ async fn table_of_an_open_cursor_is_neither_emptied_nor_rewritten() {
 }
 
 #[tokio::test]
+async fn cursor_protects_the_tables_that_it_names_and_no_internal_one() {
+    for (sql, change, expected) in [
+        (
+            "SELECT last_value FROM ticket",
+            "CREATE TABLE extra(n int)",
+            "ok",
+        ),
+        (
+            "SELECT last_value FROM ticket",
+            "COMMENT ON TABLE job IS 'queue'",
+            "ok",
+        ),
+        ("SELECT count(*) FROM job", "TRUNCATE job", "55006"),
+        ("SELECT id FROM job", "TRUNCATE job", "55006"),
+        ("SELECT * FROM all_jobs", "TRUNCATE job", "55006"),
+    ] {
+        let (_fixture, [mut client, _]) = connect_clients(IsolationLevel::Serializable).await;
+        client
+            .query("CREATE VIEW all_jobs AS TABLE job;; SELECT nextval('ticket');; BEGIN")
+            .await;
+        declare_cursor(&mut client, 1, sql).await.unwrap();
+        assert_eq!(
+            client.query_outcome(change).await,
+            expected,
+            "{sql}: {change}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn rollback_to_a_savepoint_frees_only_the_tables_of_later_cursors() {
     for (prefix, suffix, expected) in [
         ("SAVEPOINT a", "SELECT 1", "ok"),
