@@ -16,6 +16,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A restored catalog deletes nothing until the operator says so](decisions/control-plane/held-history.md)
 - [Restoring a million databases](decisions/control-plane/large-restores.md)
 - [Judging health by links](decisions/control-plane/link-health.md) (superseded)
+- [The last hour of each database](decisions/control-plane/load-history.md)
 - [Thousands of failovers at once](decisions/control-plane/mass-failovers.md)
 - [The leader proposes placements](decisions/control-plane/proposed-placements.md)
 - [A commit after the writer was cut off](decisions/control-plane/relay-bypass.md)
@@ -23,6 +24,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Ping the links in use, and a sample of the rest](decisions/control-plane/sampled-links.md)
 - [A catalog that clones in constant time](decisions/control-plane/shared-catalog.md)
 - [No cluster version below 4](decisions/control-plane/stopped-upgrades.md)
+- [Balancing threads](decisions/control-plane/thread-balancing.md)
 - [Usage accounting](decisions/control-plane/usage-accounting.md)
 - [The round trips of a wake](decisions/control-plane/wake-round-trips.md)
 - [The time without commits when a zone fails](decisions/control-plane/zone-outages.md)
@@ -71,6 +73,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [How much of the cache a handoff waits for](decisions/handoff/handoff-cache-copy.md)
 - [The critical path of a handoff with write buffers](decisions/handoff/handoff-critical-path.md)
 - [Handing off with open transactions](decisions/handoff/handoff-open-transactions.md) (superseded)
+- [The round trips of a handoff](decisions/handoff/handoff-round-trips.md)
 - [Schedules in which a transaction meets a handoff](decisions/handoff/handoff-schedules.md)
 - [The longest handoff waits](decisions/handoff/handoff-tail.md)
 - [Moving large temp databases](decisions/handoff/handoff-temp-objects.md)
@@ -413,6 +416,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`REVOKE ... FROM PUBLIC` silently did nothing](bugs/gateway/revoke-without-effect.md)
 - [A routine behind a cursor had the path of the `DECLARE`](bugs/gateway/routine-with-path-of-declare.md)
 - [`set_config` changed the names and literals of its own statement](bugs/gateway/set-config-changes-its-statement.md)
+- [Statement totals and the status page hid what was slow](bugs/gateway/statement-totals-and-page.md)
 - [Statement totals omitted or miscounted statements, and could show values](bugs/gateway/statement-totals-miscount.md)
 - [A postponed handoff closed a session at its advisory unlock](bugs/gateway/timeout-of-request-held-by-writer.md)
 - [A session without a lease had the wrong `statement_timeout`](bugs/gateway/timeouts-of-released-session.md)

@@ -102,6 +102,8 @@ Only this policy was built, so its thresholds are reasoned and not tuned.
 
 ## Balancing
 
+[A later entry](thread-balancing.md) replaces this policy.
+
 An added node used to take only new work, which relieves nothing when the busy databases are already
 awake. Evening out the writer counts was rejected: most writers are idle, and each move costs its
 sessions a few milliseconds. So only a node that is short of CPU, or over its writer count, sheds load.

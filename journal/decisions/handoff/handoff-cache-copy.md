@@ -1,5 +1,7 @@
 # How much of the cache a handoff waits for
 
+[A later entry](handoff-round-trips.md) replaces the rule for deferring.
+
 ## Problem
 
 A handoff of a 10 GB database took 83 ms, and one of 5 MB took 23 ms. The goal is within twice. The cause

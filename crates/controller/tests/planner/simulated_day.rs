@@ -1,7 +1,7 @@
 //! A day of uneven bursts in the [`Model`], against an oracle that knows every demand and moves for free.
 //!
 //! `cargo nextest run --test planner --run-ignored only --no-capture whole_day` prints the figures
-//! of `docs/fleet.md`.
+//! of `journal/decisions/control-plane/thread-balancing.md`.
 
 use std::f64::consts::TAU;
 use std::time::Duration;
