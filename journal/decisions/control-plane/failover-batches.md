@@ -54,4 +54,13 @@ The median wake took 1.4 s with either build, so the page servers or the machine
 
 By reading: every log of a shard reconnected at once and read its missing records from the other two acceptors, which serve 16 reads for each connection and meanwhile take no append from it.
 A read that waited 200 ms was repeated on the other acceptor, and each lagging log ticked every 10 ms. After a restart, each also asked for a term.
-Now 64 logs of a shard catch up at a time, and one that lacks a majority does at once. No profile has confirmed that cause; the table's last return agrees with it.
+Now 64 logs of a shard catch up at a time, and one that lacks a majority does at once.
+
+No profile has confirmed that cause. On a busy machine, one acceptor of 8,000 logs on one thread was away for 10 s, in two alternate runs of each build:
+
+| Longest wait in its return, ms | 92af5969 | 81e66bb1 |
+| --- | --- | --- |
+| From a pause | 250, 164 | 31, 20 |
+| From a kill | 634, 434 | 1,087, 265 |
+
+**The return from a kill has not improved.** Every log then also needs a new term, and where that time goes is not known.
