@@ -109,3 +109,18 @@ async fn handler_catches_nowait_but_no_lock_timeout() {
         assert_eq!(result.map_err(|it| it.state), expected, "{body}");
     }
 }
+
+#[tokio::test]
+async fn no_handler_catches_the_null_of_an_outer_join_in_a_new_table() {
+    let body = "CREATE TABLE copies AS SELECT other.code FROM items LEFT JOIN items other ON false";
+    let function = format_function(body, "OTHERS");
+    let fixture = Fixture::create(&format!(
+        "CREATE DOMAIN code AS text NOT NULL;; CREATE TABLE items (code code);;
+        INSERT INTO items VALUES ('a');; {function}"
+    ))
+    .await;
+    let [mut client] = fixture.connect();
+    client
+        .expect_error("SELECT run_body()", SqlState::NOT_NULL_VIOLATION)
+        .await;
+}

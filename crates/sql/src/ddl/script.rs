@@ -126,6 +126,8 @@ pub(crate) struct Script<'a> {
     pub keeps_bindings: bool,
     /// The statement only drops columns and constraints.
     pub is_removal: bool,
+    /// The statement is a `CREATE TABLE AS` that fills a column of a domain.
+    pub copies_domain_values: bool,
 }
 
 impl<'a> Script<'a> {
@@ -150,6 +152,7 @@ impl<'a> Script<'a> {
             replaced_routine: None,
             keeps_bindings: false,
             is_removal: false,
+            copies_domain_values: false,
         }
     }
 

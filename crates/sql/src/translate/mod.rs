@@ -79,6 +79,8 @@ pub struct Translation {
     pub is_definition: bool,
     /// It is an `ALTER TABLE` that only drops columns and constraints.
     pub is_removal: bool,
+    /// It is a `CREATE TABLE AS` that checks a domain for each value, which PostgreSQL does not.
+    pub copies_domain_values: bool,
     pub parameter_source: ParameterSource,
     /// For a template, the length of the text before each literal.
     pub(crate) gap_lengths: Vec<usize>,
@@ -187,6 +189,7 @@ fn translate_command(
         return check_syntax(sql, schema).map(|()| Translation::default());
     }
     let mut is_removal = false;
+    let mut copies_domain_values = false;
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
         Some(command) if command.is_any(DATA_COMMANDS) || command.matches_text("CALL") => {
@@ -231,6 +234,7 @@ fn translate_command(
             _ => {
                 let script = translate_definition(sql, schema)?;
                 is_removal = script.is_removal;
+                copies_domain_values = script.copies_domain_values;
                 (script.into_statements()?, ResultShape::default())
             }
         },
@@ -241,6 +245,7 @@ fn translate_command(
         result_shape,
         is_definition,
         is_removal,
+        copies_domain_values,
         ..Translation::default()
     })
 }

@@ -3,8 +3,8 @@
 use tenure_plpgsql::{
     CallingRoutine, DividedQuery, FailedStatement, Host, RoutineCache, RunOptions, StatementResult,
 };
-use tenure_protocol::SqlError;
 use tenure_protocol::statement::{CursorId, NoticeLevel, Settings};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_runtime::coroutine::run_undivided;
 use tenure_sql::routines::RowSet;
 use tenure_sql::schema::Schema;
@@ -15,6 +15,18 @@ use super::subtransactions::Subtransaction;
 use super::{NestedRunner, Result};
 use crate::connection::NestedPlan;
 use crate::sqlite::SystemEnvironment;
+
+/// PostgreSQL stores the NULL of an outer join whatever its domain, so no handler may catch that violation.
+fn mark_copied_domain_error(error: SqlError, translation: &Translation) -> SqlError {
+    match error.state {
+        SqlState::NOT_NULL_VIOLATION | SqlState::CHECK_VIOLATION
+            if translation.copies_domain_values =>
+        {
+            error.with_origin(ErrorOrigin::Tenure)
+        }
+        _ => error,
+    }
+}
 
 impl NestedRunner<'_> {
     pub fn replace_settings(&mut self, settings: Settings) {
@@ -102,7 +114,7 @@ impl Host for NestedRunner<'_> {
         // A callback's own error takes the place of SQLite's.
         let result = self.context.task.failure.take_error().map_or(result, Err);
         result.map_err(|error| FailedStatement {
-            error,
+            error: mark_copied_domain_error(error, &plan.translation),
             rows: plan.take_rows_before_error(),
             may_have_written: self.write_count != initial_write_count,
         })

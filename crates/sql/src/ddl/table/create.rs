@@ -142,6 +142,7 @@ fn create_table_from_query(
             false => alias.clone(),
         });
     }
+    script.copies_domain_values = !query.domain_oids.is_empty();
     let mut editor = TableEditor::create(script, new_name.get_namespace(), table);
     for (index, domain_oid) in query.domain_oids {
         editor.set_domain(index, Some(domain_oid))?;
