@@ -82,8 +82,14 @@ async fn write_that_waits_for_log_capacity_ends_with_its_writer() {
         wait_until("the writer gives up", has_given_up).await;
         ids.iter().for_each(|id| cluster.resume_node(id));
     });
-    assert_eq!([&blobs, &item].map(get_sqlstate), [Some("40001"); 2]);
-    quiet.check_and_insert(&quiet.connect().await).await;
+    // The large commit may have survived on one acceptor, but the write behind it never ran.
+    let is_committed = blobs.as_ref().is_err_and(tenure_bench::is_commit_confirmed);
+    assert!(is_committed || get_sqlstate(&blobs) == Some("40001"));
+    assert_eq!(get_sqlstate(&item), Some("40001"));
+    let client = quiet.connect().await;
+    let row_count = crate::support::query_integer(&client, "SELECT count(*) FROM blobs").await;
+    assert_eq!(row_count.unwrap(), 18 * i64::from(is_committed));
+    quiet.check_and_insert(&client).await;
 }
 
 #[tokio::test]
