@@ -38,7 +38,11 @@ result. The earlier build did not finish this run in its time, so no gain is cla
 ## What stands in the way
 
 - **The neighbour.** Its cause is not known. On five cores, SeaweedFS, its relay and the page servers took three of them while both page servers loaded all 20
-  databases, and the latency recovered as that ended. The quiet run had 11 cores, and no profile. A lower rate for the loads is the next thing to try.
+  databases, and the latency recovered as that ended. The quiet run had 11 cores, and no profile. With a disk cache of 250 MiB, which admits few loads, a run on a busy machine was
+  worse, so the loads may not be the cause. The next step is a profile, with the store on other cores.
+- **Many wakes.** They were run only on a busy machine, with every node and four hot databases on five cores, so these figures show no limit. 400 wakes in 3 s, with a median of
+  2 MB, had a p99 of 912 ms to the first row, against a target of 300. 8,000 in 5 s were all served in 26 s, with 1,191 refusals and attempts of up to 20 s. Each page
+  server's memory peaked at 1.2 GiB in both such runs, of which the first was ended after 70 s.
 - **`GROUP BY`.** Its pages now arrive in batches and only once, but a million lookups remain, and the scan with a sort takes 0.8 s. Past the 256 MiB that a
   query retains, each row fetches a page again. So the plan must change.
 - **A descending scan** waits twice at each parent page, and each wait is one or two requests to the store.
