@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 /// A shorter statement is seldom preempted.
 const MIN_QUEUED_RUN_TIME: Duration = Duration::from_micros(250);
@@ -24,6 +24,8 @@ const MAX_QUEUED_RUN_TIME: Duration = Duration::from_secs(1);
 const RUN_TIME_RATIO: u32 = 4;
 /// A statement stops counting after this multiple of the longest run time of its queue.
 const EXPIRY_FACTOR: u32 = 8;
+/// It also stops at this time after twice its own estimate, since its parameters can make it arbitrarily long.
+const MAX_OVERRUN: Duration = Duration::from_millis(250);
 /// Bounds the memory of a database whose statements all differ.
 const MAX_ESTIMATE_COUNT: usize = 4096;
 
@@ -37,21 +39,21 @@ pub struct RunQueues {
 
 struct RunQueue {
     max_running_count: usize,
-    expiry_time: Duration,
     last_id: Cell<u64>,
-    /// Each ticket's id, with the time of its admission.
+    /// Each ticket's id, with the time at which it expires.
     running: RefCell<Vec<(u64, Instant)>>,
     /// From the oldest to the newest.
     waiters: RefCell<VecDeque<Waiter>>,
     /// When a waiter last left without its admission, and how long it had waited.
     last_timeout: Cell<Option<(Instant, Duration)>>,
-    /// Its holder applies `expiry_time` for all waiters.
+    /// Its holder expires tickets for all waiters.
     timer_lock: Mutex<()>,
 }
 
 struct Waiter {
     id: u64,
     joined_at: Instant,
+    expiry_time: Duration,
     /// Dropping it wakes the waiter.
     _admission: oneshot::Sender<()>,
 }
@@ -95,7 +97,6 @@ impl RunQueues {
         let create_queue = || {
             Rc::new(RunQueue {
                 max_running_count,
-                expiry_time: MIN_QUEUED_RUN_TIME * RUN_TIME_RATIO.pow(class + 1) * EXPIRY_FACTOR,
                 last_id: Cell::new(0),
                 running: RefCell::default(),
                 waiters: RefCell::default(),
@@ -105,23 +106,26 @@ impl RunQueues {
         };
         let mut queues = self.queues.borrow_mut();
         let queue = (queues.entry((class, max_running_count))).or_insert_with(create_queue);
-        queue.clone().create_ticket()
+        let max_run_time = MIN_QUEUED_RUN_TIME * RUN_TIME_RATIO.pow(class + 1);
+        let expiry_time = (max_run_time * EXPIRY_FACTOR).min(2 * run_time + MAX_OVERRUN);
+        queue.clone().create_ticket(expiry_time)
     }
 }
 
 impl RunQueue {
-    fn create_ticket(self: Rc<Self>) -> RunTicket {
+    fn create_ticket(self: Rc<Self>, expiry_time: Duration) -> RunTicket {
         self.last_id.update(|id| id + 1);
         let (id, now, mut admission) = (self.last_id.get(), Instant::now(), None);
         self.admit_waiters(now);
         if self.running.borrow().len() < self.max_running_count {
-            self.running.borrow_mut().push((id, now));
+            self.running.borrow_mut().push((id, now + expiry_time));
         } else {
             let (sender, receiver) = oneshot::channel();
             admission = Some(receiver);
             self.waiters.borrow_mut().push_back(Waiter {
                 id,
                 joined_at: now,
+                expiry_time,
                 _admission: sender,
             });
         }
@@ -134,11 +138,11 @@ impl RunQueue {
 
     fn admit_waiters(&self, now: Instant) {
         let mut running = self.running.borrow_mut();
-        running.retain(|(_, admitted_at)| now - *admitted_at < self.expiry_time);
+        running.retain(|(_, expires_at)| now < *expires_at);
         while running.len() < self.max_running_count
             && let Some(waiter) = self.take_next_waiter(now)
         {
-            running.push((waiter.id, now));
+            running.push((waiter.id, now + waiter.expiry_time));
         }
     }
 
@@ -157,7 +161,10 @@ impl RunQueue {
     async fn expire_tickets(&self) {
         let _timer_guard = self.timer_lock.lock().await;
         loop {
-            sleep(self.expiry_time / 2).await;
+            // A ticket that is admitted meanwhile can expire sooner.
+            let latest_check = Instant::now() + MAX_OVERRUN;
+            let first_expiry = self.running.borrow().iter().map(|it| it.1).min();
+            sleep_until(first_expiry.map_or(latest_check, |it| it.min(latest_check))).await;
             self.admit_waiters(Instant::now());
         }
     }
@@ -195,7 +202,7 @@ impl Drop for RunTicket {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use tokio::time::timeout;
+    use tokio::time::{sleep, timeout};
 
     use super::*;
 
@@ -245,6 +252,15 @@ mod tests {
         assert!(!ticket.is_admitted());
         ticket.wait_for_admission().await;
         assert_eq!(start.elapsed(), Duration::from_millis(16) * EXPIRY_FACTOR);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn statement_that_overruns_a_long_estimate_soon_expires() {
+        let (queues, start) = (RunQueues::default(), Instant::now());
+        let run_time = Duration::from_millis(500);
+        let _endless_ticket = queues.join_queue(run_time, 1);
+        queues.join_queue(run_time, 1).wait_for_admission().await;
+        assert_eq!(start.elapsed(), 2 * run_time + MAX_OVERRUN);
     }
 
     #[test]

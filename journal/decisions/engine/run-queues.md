@@ -9,7 +9,7 @@ their clients' timeouts, and the retries kept it so. At five times the capacity,
 | --- | --- |
 | One queue for each factor of four in run time, and one running statement in each. Queries on workers get two for each worker | A statement waits for no much longer one, and short ones never wait |
 | The newest waiter goes first once waiters time out, except before one that has outlasted twice that timeout | The oldest would time out while it runs. The exception serves a client without a timeout |
-| A ticket ends at the statement's first wait, and expires after eight times its queue's longest run time | A wrong estimate or a lock must not stop the queue |
+| A ticket ends at the statement's first wait, and expires after eight times its queue's longest run time, or 250 ms after twice its own estimate | A wrong estimate or a lock must not stop the queue. With only the first bound, a tester's statement of 0.5 s waited 8 s behind one with a larger parameter |
 | A transaction that others wait for takes no ticket | The detection of deadlocks does not see the queues |
 | An estimate falls at once, and rises by half | A statement whose cost depends on its parameters counts as short |
 
