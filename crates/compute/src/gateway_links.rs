@@ -54,10 +54,8 @@ impl GatewayLinks {
         let mut message_count = 0u32;
         while let Ok((id, message)) = receiver.receive().await {
             if let Some(writer) = directory.get_writer(id) {
-                if matches!(
-                    message,
-                    GatewayMessage::Session(_, SessionCommand::CheckProgress(_))
-                ) && writer.is_waiting_for_first_pages()
+                if let GatewayMessage::Session(session, SessionCommand::CheckProgress(_)) = &message
+                    && writer.is_waiting_for_first_pages(*session)
                 {
                     continue;
                 }

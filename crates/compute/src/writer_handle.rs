@@ -96,9 +96,11 @@ impl WriterHandle {
         Rc::clone(&self.fetch_token)
     }
 
-    pub fn is_waiting_for_first_pages(&self) -> bool {
+    /// Returns whether the first pages of a cold writer are probably what delays the request of `session`.
+    pub fn is_waiting_for_first_pages(&self, session: SessionId) -> bool {
         Rc::strong_count(&self.fetch_token) > 1
             && self.fetch_count.get() <= MAX_STARTING_FETCH_COUNT
+            && (self.get_engine()).is_none_or(|it| !it.is_slow_without_misses(session))
     }
 
     /// Ends a batch of events. The next event queues another turn.

@@ -228,6 +228,15 @@ impl Database {
             Some(SessionSlot::Running(task)) if task.control.is_deadline_paused.get())
     }
 
+    /// Returns whether the session's statement would take long even if no page were missing.
+    pub fn is_slow_without_misses(&self, session: SessionId) -> bool {
+        const MIN_WORK_TIME: Duration = Duration::from_millis(250);
+        self.is_waiting_for_lock(session)
+            || matches!(self.shared.sessions.borrow().get(&session), Some(SessionSlot::Running(task))
+                if task.progress.first_sleep_time.get().is_some()
+                    || task.progress.work_time.get() >= MIN_WORK_TIME)
+    }
+
     pub fn count_running_requests(&self) -> usize {
         let sessions = self.shared.sessions.borrow();
         let is_running = |slot: &&SessionSlot| matches!(slot, SessionSlot::Running(_));
