@@ -37,7 +37,7 @@ pub(crate) fn is_commit_confirmed(error: &SqlError) -> bool {
 impl Router {
     pub(super) fn handle_log_end(&mut self, writer: WriterId, log_end: LogEnd) {
         let is_successor = self.successor.as_ref().is_some_and(|it| it.id == writer);
-        if is_successor || self.get_writer() == Some(writer) {
+        if is_successor || [self.get_writer(), self.get_pending_writer()].contains(&Some(writer)) {
             self.log_end = Some((writer, log_end.lsn));
         }
         for request in log_end.uncommitted_requests {

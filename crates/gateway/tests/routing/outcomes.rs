@@ -267,3 +267,16 @@ fn statements_of_a_block_that_is_still_open_are_not_reported_as_committed() {
         assert!(detail.starts_with(expected_detail), "{detail}");
     }
 }
+
+#[test]
+fn request_that_waited_for_a_pending_writer_is_resolved_after_its_loss() {
+    let mut script = start_script();
+    script.announce_pending_writer(2, 2);
+    script.submit_write(1);
+    send_log_end(&mut script, 2, 20, &[]);
+    let actions = script.send_notice(2, Notice::Serving(create_failover_route(2, 2, 1)));
+    assert!(actions.ends_with("w2 execute s1"), "{actions}");
+    let actions = script.push_route(create_failover_route(3, 3, 2));
+    assert!(actions.ends_with("w3 resolveoutcome s1"), "{actions}");
+    assert_eq!(get_last_query(&script).after_lsn, Lsn(20));
+}
