@@ -173,7 +173,9 @@ impl Storage for WriterStorage {
             let _waiter = writer.waits.page_fetches.start_wait();
             prefetcher.record_fetch(page_numbers.len());
             let pages = (context.pages).fetch_pages(&writer, &page_numbers, lsn, last_written_lsn);
-            Ok(pages.await?)
+            let pages = pages.await?;
+            writer.record_fetched_pages(pages.len());
+            Ok(pages)
         })
     }
 

@@ -22,6 +22,8 @@ const STARTING_EXECUTION_COUNT: u8 = 3;
 
 /// A statement that needs more page fetches than this is long by itself.
 const MAX_STARTING_FETCH_COUNT: u64 = 64;
+/// So is one that has received more pages than this, as a scan does in a few fetches.
+const MAX_STARTING_PAGE_COUNT: usize = 256;
 
 pub struct WriterHandle {
     pub id: WriterId,
@@ -36,6 +38,7 @@ pub struct WriterHandle {
     is_queued: Cell<bool>,
     remaining_starting_count: Cell<u8>,
     fetch_count: Cell<u64>,
+    fetched_page_count: Cell<usize>,
     /// Each page fetch in progress holds a clone.
     fetch_token: Rc<()>,
 }
@@ -64,6 +67,7 @@ impl WriterHandle {
             scheduler,
             is_queued: Cell::new(false),
             fetch_count: Cell::new(0),
+            fetched_page_count: Cell::new(0),
             fetch_token: Rc::default(),
         }
     }
@@ -96,10 +100,15 @@ impl WriterHandle {
         Rc::clone(&self.fetch_token)
     }
 
+    pub fn record_fetched_pages(&self, page_count: usize) {
+        self.fetched_page_count.update(|count| count + page_count);
+    }
+
     /// Returns whether the first pages of a cold writer are probably what delays the request of `session`.
     pub fn is_waiting_for_first_pages(&self, session: SessionId) -> bool {
         Rc::strong_count(&self.fetch_token) > 1
             && self.fetch_count.get() <= MAX_STARTING_FETCH_COUNT
+            && self.fetched_page_count.get() <= MAX_STARTING_PAGE_COUNT
             && (self.get_engine()).is_none_or(|it| !it.is_slow_without_misses(session))
     }
 
