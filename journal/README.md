@@ -197,7 +197,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Audit of transactions as write buffers](measurements/write-buffer-audit.md)
 - [Review of the tests that write buffers loosened](measurements/write-buffer-test-review.md)
 - [Write buffers against the last release](measurements/write-buffers.md)
-- [Where a saturated writer's thread spends its time](measurements/writer-under-load.md)
+- [A writer under load](measurements/writer-under-load.md)
 
 ## bugs/clocks
 

@@ -28,4 +28,4 @@ batch's base is still the head. The tests' executor runs on the test's thread, a
 **Next.** A job for a statement fits beside `Job::Apply`, and `apply_outcome` can judge its result. It needs old versions in the directory, and the
 transaction's buffer in a form that another thread can read. Autocommit writes alone, and commits in a request with other steps, do not yet start an executor.
 
-[The profile](../../measurements/writer-under-load.md).
+[Measurements](../../measurements/writer-under-load.md) show a small gain for some loads, and a loss for another.

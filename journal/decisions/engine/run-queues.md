@@ -20,3 +20,5 @@ their clients' timeouts, and the retries kept it so. At five times the capacity,
 - *An estimate in each connection's plan.* That was the first version. A new connection had none, so a burst still opened 41 connections.
 
 **Limits.** The first executions of a text have no estimate, so statements with inlined literals are not queued. Neither are those of over 1 s.
+
+[Measurements](../../measurements/writer-under-load.md).
