@@ -5,6 +5,7 @@ use std::time::Duration;
 use tenure_protocol::outcome::RequestOutcome;
 use tenure_protocol::statement::{Output, PragmaSet, Step};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql_core::token_stream::TokenCursor;
 use tenure_sql_core::{
     CommandTag, Statement, apply_pragma_statement, classify_statement, may_create_temp_object,
 };
@@ -57,9 +58,8 @@ impl Command {
         let state = self.get_request()?.state;
         // The client learns of a commit, and would assume the other effects of its steps too.
         let is_committed = matches!(self.outcome, RequestOutcome::Committed { .. });
-        let step_count = match is_committed {
-            true => usize::MAX,
-            false => self.delivered_steps.started_count,
+        let is_confirmed = |(index, step): &(usize, &Step)| {
+            *index < self.delivered_steps.started_count || is_committed && !is_plain_call(step)
         };
         let may_change_pragmas = |step: &Step| {
             let pragmas = get_sql(step).and_then(|sql| apply_pragma_statement(state.pragmas, sql));
@@ -76,8 +76,9 @@ impl Command {
         };
         let message = "the request ended without its result after it may have changed the session's \
                        temp objects, advisory locks, channels or pragmas";
-        (self.get_steps().iter().take(step_count))
-            .any(may_change_state)
+        (self.get_steps().iter().enumerate())
+            .filter(is_confirmed)
+            .any(|(_, step)| may_change_state(step))
             .then(|| SqlError::new(SqlState::CRASH_SHUTDOWN, message))
     }
 
@@ -96,6 +97,12 @@ impl Command {
 pub(super) fn may_create_session_state(step: &Step, is_listening: bool) -> bool {
     get_sql(step)
         .is_some_and(|sql| may_create_temp_object(sql) || !is_listening && is_listen_statement(sql))
+}
+
+/// Returns whether `step` could change session state only inside a routine. Few do, so that ends no session.
+fn is_plain_call(step: &Step) -> bool {
+    let is_call = |sql| TokenCursor::new(sql).accept_any(&["SELECT", "CALL", "DO"]);
+    get_sql(step).is_some_and(is_call) && !is_advisory_lock_step(step)
 }
 
 fn is_listen_statement(sql: &str) -> bool {

@@ -280,3 +280,12 @@ fn request_that_waited_for_a_pending_writer_is_resolved_after_its_loss() {
     assert!(actions.ends_with("w3 resolveoutcome s1"), "{actions}");
     assert_eq!(get_last_query(&script).after_lsn, Lsn(20));
 }
+
+#[test]
+fn committed_call_of_a_routine_keeps_its_session() {
+    let mut script = start_script();
+    script.submit_steps(1, vec![create_step("SELECT add_item(1)")], true);
+    fail_over(&mut script);
+    script.serve_term(2, 2);
+    assert_eq!(send_outcome(&mut script, 2, COMMITTED), "s1 08007");
+}
