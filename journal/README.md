@@ -176,6 +176,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Final check of 5700839b](measurements/final-check-of-version-6.md)
 - [73034af7 against the last release and PostgreSQL 18](measurements/final-comparison.md)
 - [The promises at e82037e6, under faults and load](measurements/final-promise-check.md)
+- [The main job after the first steps of version 7](measurements/first-steps-of-version-7.md)
 - [The soak, and the fleet's latency targets](measurements/fleet-targets.md)
 - [Where the time goes at full size: 92af5969](measurements/full-size-of-version-6.md)
 - [Who times a handoff's phases](measurements/handoff-timeline.md)

@@ -35,6 +35,7 @@ Three runs of 2-3 s on an idle 32-core virtual machine, with one binary and the 
 
 A third setting, which left the thread off for those first three loads, had 123,847-133,808 reads, 62,398-88,300 writes and 6,192-8,097 orders. So only the reads' gain, of about 7%, is outside the noise.
 Short turns pay for the wakeups and gain nothing. The thread is therefore used only after a turn with at least 32 requests, and with at least four cores.
+With that threshold, [two later runs](../../measurements/first-steps-of-version-7.md) showed no gain for reads. It stays for the shorter turns that executors will bring, and should go if those show none.
 
 ## Wrong guess
 

@@ -41,6 +41,8 @@ The gate of a round fell to 378 µs, and the queue for the row vanished. But com
 | After a holder's request | 4,524 / 3,963 | 216 / 239 |
 | Always, which is the simplest and was kept | 4,698 / 4,276 | 211 / 233 |
 
+On an idle machine the kept option [added 4-5%](../../measurements/first-steps-of-version-7.md), together with the write thread.
+
 ## What stands in the way
 
 The thread is saturated at each of these rates. 5,000 commits/s allow 200 µs for a commit, and whole turns of over 2 ms cost 150-200 at Zipf 0.5. So one thread cannot both batch that well and answer a holder sooner. The other statements have to get cheaper or leave the thread.
