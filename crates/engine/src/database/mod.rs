@@ -150,6 +150,9 @@ impl Database {
         requests: &mut Vec<(SessionId, Request)>,
     ) -> Option<QueuedBatch> {
         self.preempt_migration();
+        let (executors, context) = (&self.shared.executors, &self.shared.task_context);
+        let get_cpu_time = || context.cpu_share.get_total_time() + executors.get_cpu_time();
+        (executors.backlog).record_turn(requests.len(), std::time::Instant::now(), get_cpu_time);
         QueuedBatch::try_start(&self.shared, requests)
     }
 

@@ -70,11 +70,8 @@ impl DatabaseState {
             last_mark_lsn: Cell::new(store.get_head().lsn),
             pool: ConnectionPool::new(store.clone(), config.limits),
             store,
-            workers: Dispatcher::new(
-                config.workers.map(|it| it.pool),
-                config.workers.map_or(0, |it| it.max_worker_count),
-            ),
-            executors: Dispatcher::new(config.executors.map(|it| it.pool), 1),
+            workers: Dispatcher::for_workers(&config),
+            executors: Dispatcher::for_executors(&config),
             commit_queue: CommitQueue::default(),
             executor_batch_count: Cell::new(0),
             concurrency_control: Cell::new(config.concurrency_control),

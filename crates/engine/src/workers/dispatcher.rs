@@ -1,6 +1,6 @@
 //! Chooses a worker for each job of one database.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,8 +14,9 @@ use tenure_runtime::task::Interrupt;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
+use super::backlog::BacklogMeter;
 use super::messages::{Job, LoadCounter, WorkerDatabaseSpec, WorkerUsage};
-use super::pool::{WorkerHandle, WorkerPool};
+use super::pool::WorkerHandle;
 use crate::DatabaseConfig;
 use crate::task::{Task, TaskContext};
 
@@ -33,7 +34,7 @@ struct WorkerDatabaseHandle {
 /// One database's use of one pool, of workers or of executors.
 pub struct Dispatcher {
     /// Empty without a pool.
-    workers: &'static [WorkerHandle],
+    pub(super) workers: &'static [WorkerHandle],
     /// How many of `workers` the database may use at the same time.
     max_worker_count: usize,
     /// Empty, or one for each of `workers`.
@@ -42,15 +43,41 @@ pub struct Dispatcher {
     interrupt_logs: RefCell<Vec<Weak<InterruptLog>>>,
     next_batch_at: Cell<Option<Instant>>,
     pub job_count: Cell<u64>,
+    /// Only executors depend on it.
+    pub backlog: BacklogMeter,
     /// See [`Database::set_borrowing_limit`](crate::Database::set_borrowing_limit).
     pub borrowing_limit: Cell<usize>,
 }
 
 impl Dispatcher {
-    pub fn new(pool: Option<&'static WorkerPool>, max_worker_count: usize) -> Self {
+    pub fn for_workers(config: &DatabaseConfig) -> Self {
+        match config.workers {
+            Some(it) => Self::new(&it.pool.workers, it.max_worker_count, usize::MAX),
+            None => Self::new(&[], 0, usize::MAX),
+        }
+    }
+
+    /// The database gets one of the pool's groups of executors.
+    pub fn for_executors(config: &DatabaseConfig) -> Self {
+        let Some(executors) = config.executors else {
+            return Self::new(&[], 0, usize::MAX);
+        };
+        let threads = &executors.pool.workers;
+        let group_length = executors.max_executor_count.min(threads.len());
+        let group_index = config.writer.0 as usize % (threads.len() / group_length);
+        let group = &threads[group_index * group_length..][..group_length];
+        Self::new(group, 1, executors.min_request_count)
+    }
+
+    fn new(
+        workers: &'static [WorkerHandle],
+        max_worker_count: usize,
+        min_request_count: usize,
+    ) -> Self {
         Self {
-            workers: pool.map_or(&[], |pool| &pool.workers),
+            workers,
             max_worker_count,
+            backlog: BacklogMeter::new(min_request_count),
             worker_databases: RefCell::default(),
             usage: Arc::default(),
             interrupt_logs: RefCell::default(),
@@ -74,10 +101,15 @@ impl Dispatcher {
             .for_each(|worker_database| worker_database.jobs = None);
     }
 
-    /// Returns the index of the least loaded worker that the database may use, unless there is no pool.
-    pub(super) fn choose_worker(&self) -> Option<usize> {
+    fn get_worker_databases(&self) -> RefMut<'_, Vec<WorkerDatabaseHandle>> {
         let mut worker_databases = self.worker_databases.borrow_mut();
         worker_databases.resize_with(self.workers.len(), WorkerDatabaseHandle::default);
+        worker_databases
+    }
+
+    /// Returns the index of the least loaded worker that the database may use, unless there is no pool.
+    pub(super) fn choose_worker(&self) -> Option<usize> {
+        let worker_databases = self.get_worker_databases();
         let is_used = |index: &usize| worker_databases[*index].load.count_parts() > 0;
         let indexes = 0..self.workers.len();
         let get_cost = |&index: &usize| {
@@ -142,7 +174,7 @@ impl Dispatcher {
     }
 
     pub fn send_job(&self, config: &DatabaseConfig, context: &TaskContext, index: usize, job: Job) {
-        let (workers, mut worker_databases) = (self.workers, self.worker_databases.borrow_mut());
+        let (workers, mut worker_databases) = (self.workers, self.get_worker_databases());
         let start_worker_database = || {
             let (sender, jobs) = mpsc::unbounded_channel();
             let _ = workers[index].worker_databases.send(WorkerDatabaseSpec {
@@ -165,7 +197,7 @@ impl Dispatcher {
     pub fn add_load(&self, index: usize) -> [LoadCounter; 2] {
         [
             &self.workers[index].load,
-            &self.worker_databases.borrow()[index].load,
+            &self.get_worker_databases()[index].load,
         ]
         .map(LoadCounter::clone)
     }

@@ -15,9 +15,11 @@
 //! - `messages` is what the two sides send each other.
 
 mod apply;
+mod backlog;
 mod batch;
 mod database;
 mod dispatcher;
+mod executors;
 mod messages;
 mod pool;
 mod query;

@@ -1,6 +1,7 @@
 //! The worker or executor threads that the databases of one node share.
 
 use std::rc::Rc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
@@ -27,7 +28,10 @@ pub struct WorkerConfig {
 /// Executors do short work for a writer whose thread has a backlog, at its priority.
 #[derive(Clone, Copy, Debug)]
 pub struct ExecutorConfig {
+    /// It must have a thread.
     pub pool: &'static WorkerPool,
+    /// How many of its threads one database uses. At least 1.
+    pub max_executor_count: usize,
     /// A batch of fewer commits is applied on the writer's thread. With 1, every small commit joins the queue.
     pub min_commit_count: usize,
     /// Commits go to the queue of an idle executor only if they arrive among this many requests.
@@ -42,6 +46,7 @@ impl ExecutorConfig {
     pub fn new(pool: &'static WorkerPool) -> Self {
         Self {
             pool,
+            max_executor_count: usize::MAX,
             // Their apply costs several times as much as the hop.
             min_commit_count: 3,
             // This many arrive together only while their writer's thread is saturated.
@@ -58,6 +63,8 @@ impl ExecutorConfig {
 pub(super) struct WorkerHandle {
     pub worker_databases: mpsc::UnboundedSender<WorkerDatabaseSpec>,
     pub load: LoadCounter,
+    /// The statements that wait or run on an executor.
+    pub statement_count: AtomicUsize,
 }
 
 #[derive(Debug)]
@@ -78,6 +85,7 @@ impl WorkerPool {
             let handle = WorkerHandle {
                 worker_databases: sender,
                 load: LoadCounter::default(),
+                statement_count: AtomicUsize::new(0),
             };
             (handle, Worker { worker_databases })
         };

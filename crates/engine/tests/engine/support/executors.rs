@@ -49,11 +49,11 @@ pub(super) fn start_enabled_executor() -> Option<ExecutorConfig> {
 pub fn create_executor() -> (ExecutorConfig, Worker) {
     let (pool, mut executors) = WorkerPool::new(1);
     let config = ExecutorConfig {
-        pool: Box::leak(Box::new(pool)),
         min_commit_count: 0,
         min_request_count: 0,
         reply_timeout: Duration::from_secs(30),
         backoff_time: Duration::ZERO,
+        ..ExecutorConfig::new(Box::leak(Box::new(pool)))
     };
     (config, executors.remove(0))
 }
