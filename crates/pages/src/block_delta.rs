@@ -2,8 +2,6 @@
 
 use tenure_protocol::page::{PAGE_SIZE, Page};
 
-use crate::stamped_page::{PageStamp, StampedPage};
-
 /// One line of the processor's cache.
 const BLOCK_SIZE: usize = PAGE_SIZE / u64::BITS as usize;
 const MAX_BLOCK_COUNT: u32 = u64::BITS / 2;
@@ -14,31 +12,6 @@ pub(crate) struct BlockDelta {
     /// Has a bit for each of `blocks`, at that block's index in the page.
     mask: u64,
     blocks: Box<[Block]>,
-}
-
-/// The result of [`BlockDelta::compute`] on a thread whose processor has both pages in its cache.
-pub(crate) struct PreparedDelta {
-    stamps: [PageStamp; 2],
-    delta: Option<BlockDelta>,
-}
-
-impl PreparedDelta {
-    pub fn compute(page: &StampedPage, base: &StampedPage) -> Self {
-        Self {
-            stamps: [page, base].map(StampedPage::get_stamp),
-            delta: BlockDelta::compute(page, base),
-        }
-    }
-
-    /// Like [`BlockDelta::compute`]. It reads the pages only if `prepared` is not about them.
-    pub fn take_or_compute(
-        prepared: Option<Self>,
-        page: &StampedPage,
-        base: &StampedPage,
-    ) -> Option<BlockDelta> {
-        (prepared.filter(|it| it.stamps == [page, base].map(StampedPage::get_stamp)))
-            .map_or_else(|| BlockDelta::compute(page, base), |it| it.delta)
-    }
 }
 
 impl BlockDelta {

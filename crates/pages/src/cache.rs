@@ -21,11 +21,12 @@ use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_runtime::memory::{CacheShare, NodeMemory, free_memory};
 use tokio::sync::mpsc::UnboundedReceiver;
 
+use crate::directory::{PageDirectory, SupersededVersion};
 use crate::header::{HEADER_PAGE, has_schema_change};
-use crate::history::{History, PageVersion, PreparedDeltas};
+use crate::history::{History, PageVersion};
 use crate::last_written::LastWrittenLsns;
 use crate::probation::Probation;
-use crate::published::{PageDirectory, PagePublisher, SupersededPage};
+use crate::published::{PagePublisher, SharedPages, SupersededPage};
 use crate::stamped_page::{StampedPage, copy_page};
 
 const MIN_CAPACITY: usize = 8;
@@ -143,7 +144,8 @@ impl PageCache {
     }
 
     pub fn get_cached_page_count(&self) -> usize {
-        self.pages.len() + self.history.get_version_count()
+        let shared_count = (self.publisher.as_ref()).map_or(0, |it| it.get_version_count());
+        self.pages.len() + self.history.get_version_count() + shared_count
     }
 
     /// Returns how many more pages fit without an eviction.
@@ -196,20 +198,20 @@ impl PageCache {
     }
 
     fn find_page(&mut self, number: PageNumber, lsn: Lsn, read_count: u8) -> Option<&StampedPage> {
-        match self.pages.raw_entry_mut().from_key(&number) {
+        let head = match self.pages.raw_entry_mut().from_key(&number) {
             RawEntryMut::Occupied(mut entry)
                 if entry.get().first_lsn <= lsn || self.recent_writes.get(number) <= lsn =>
             {
                 entry.to_back();
                 let page = entry.into_mut();
                 page.probation_read_count = page.probation_read_count.saturating_sub(read_count);
-                Some(&page.data)
+                return Some(&page.data);
             }
-            RawEntryMut::Occupied(entry) => {
-                self.history.read_page(number, lsn, Some(&entry.get().data))
-            }
-            RawEntryMut::Vacant(_) => self.history.read_page(number, lsn, None),
-        }
+            RawEntryMut::Occupied(entry) => Some(&entry.into_mut().data),
+            RawEntryMut::Vacant(_) => None,
+        };
+        (self.history.read_page(number, lsn, head))
+            .or_else(|| self.publisher.as_mut()?.read_version(number, lsn))
     }
 
     /// Returns what a worker thread needs to read the snapshot at `lsn`.
@@ -222,12 +224,28 @@ impl PageCache {
     }
 
     fn get_publisher(&mut self) -> &mut PagePublisher {
-        (self.publisher).get_or_insert_with(|| Box::new(PagePublisher::new(self.capacity)))
+        let create_publisher = || Box::new(PagePublisher::new(self.capacity, self.head.lsn));
+        self.publisher.get_or_insert_with(create_publisher)
+    }
+
+    /// Returns `None` until repeated calls have published all cached pages. Also publishes those that a reader has missed.
+    pub(crate) fn share_pages(&mut self) -> Option<SharedPages> {
+        let head_lsn = self.head.lsn;
+        if self.get_publisher().first_unpublished_page < PageNumber::MAX
+            && !self.publish_next_pages()
+        {
+            return None;
+        }
+        let pages = self.get_publisher().share_pages(head_lsn);
+        for number in pages.0.take_misses() {
+            self.publish_pages(number..=number, head_lsn);
+        }
+        Some(pages)
     }
 
     /// Publishes a bounded number of further pages, and returns whether all are published. From then on, so is
     /// each page that joins the cache, and another thread seldom has to ask for one.
-    pub fn publish_next_pages(&mut self) -> bool {
+    fn publish_next_pages(&mut self) -> bool {
         let (head, publisher) = (self.head, self.get_publisher());
         let first_number = publisher.first_unpublished_page;
         let end = first_number.saturating_add(MAX_PUBLISHED_PAGE_COUNT);
@@ -243,7 +261,8 @@ impl PageCache {
             && number < publisher.first_unpublished_page
             && let Some(page) = self.pages.get(&number)
         {
-            (publisher.directory).insert_page(number, page.first_lsn, &page.data);
+            let first_lsn = page.first_lsn.min(self.recent_writes.get(number));
+            (publisher.directory).set_head(number, (first_lsn, &page.data), None);
         }
     }
 
@@ -255,9 +274,7 @@ impl PageCache {
         for number in numbers {
             if let Some(page) = self.pages.get(&number) {
                 let first_lsn = page.first_lsn.min(self.recent_writes.get(number));
-                publisher
-                    .directory
-                    .insert_page(number, first_lsn, &page.data);
+                (publisher.directory).set_head(number, (first_lsn, &page.data), None);
                 if first_lsn <= lsn {
                     continue;
                 }
@@ -271,28 +288,47 @@ impl PageCache {
 
     /// Frees the directory of published pages, unless a worker thread is reading it.
     pub fn stop_publishing(&mut self) {
-        self.publisher.take_if(|publisher| !publisher.has_readers());
+        if let Some(publisher) = self.publisher.take_if(|it| !it.has_readers()) {
+            publisher.free(self.pages.len());
+            self.evict_excess_pages();
+        }
     }
 
-    /// Follows the replacement or removal of `previous` by the record after the head.
-    fn republish_page(&self, number: PageNumber, previous: &CachedPage) {
-        let Some(publisher) =
-            (self.publisher.as_ref()).filter(|it| it.directory.remove_page(number))
-        else {
-            return;
-        };
-        let first_lsn = previous.first_lsn.min(self.recent_writes.get(number));
-        publisher.send_superseded_page(number, first_lsn..=self.head.lsn, &previous.data);
-        if let Some(page) = self.pages.get(&number) {
-            publisher
-                .directory
-                .insert_page(number, page.first_lsn, &page.data);
+    /// Follows the replacement of `previous` by `page`, or else its removal, by the record at `lsn`.
+    fn supersede_page(
+        &mut self,
+        mut previous: SupersededVersion,
+        lsn: Lsn,
+        page: Option<&StampedPage>,
+        may_compare: bool,
+    ) {
+        let number = previous.number;
+        if let Some(publisher) = &mut self.publisher {
+            if let Some(page) = page
+                && publisher.is_sharing(lsn)
+                && !self.history.is_following
+                && self.history.is_visible(&previous.lsns)
+            {
+                self.history.remove_head(number, &previous.page);
+                match publisher.replace_head((lsn, page), previous) {
+                    Some(version) => previous = version,
+                    None => return,
+                }
+            } else if publisher.is_sharing(lsn) || publisher.directory.has_head(number) {
+                publisher.send_superseded_page(number, previous.lsns.clone(), &previous.page);
+                match page {
+                    Some(page) => drop(publisher.directory.set_head(number, (lsn, page), None)),
+                    None => publisher.directory.remove_head(number),
+                }
+            }
         }
+        let base = page.filter(|_| may_compare);
+        (self.history).replace_head(number, previous.lsns, previous.page, base);
     }
 
     fn unpublish_page(&self, number: PageNumber) {
         if let Some(publisher) = &self.publisher {
-            publisher.directory.remove_page(number);
+            publisher.directory.remove_head(number);
         }
     }
 
@@ -328,13 +364,31 @@ impl PageCache {
     }
 
     pub fn list_superseded_pages(&self, max_count: usize) -> Vec<(PageNumber, Lsn)> {
-        self.history.list_visible_versions(max_count)
+        let shared_keys = self.publisher.iter().flat_map(|it| it.iter_version_keys());
+        let mut keys = Vec::from_iter(
+            (shared_keys.take(max_count))
+                .filter(|(_, lsns)| self.history.is_visible(lsns))
+                .map(|(number, lsns)| (*number, *lsns.end())),
+        );
+        keys.extend(self.history.list_visible_versions(max_count - keys.len()));
+        keys
     }
 
     /// Returns `None` unless an open snapshot can read that version.
     pub fn copy_superseded_page(&self, number: PageNumber, lsn: Lsn) -> Option<PageVersion> {
         let head = self.pages.get(&number).map(|page| &page.data);
-        self.history.copy_version(number, lsn, head)
+        self.history.copy_version(number, lsn, head).or_else(|| {
+            let SupersededVersion { lsns, page, .. } = self.find_shared_version(number, lsn)?;
+            self.history.is_visible(&lsns).then(|| PageVersion {
+                number,
+                lsns,
+                data: Bytes::copy_from_slice(&*page),
+            })
+        })
+    }
+
+    fn find_shared_version(&self, number: PageNumber, lsn: Lsn) -> Option<SupersededVersion> {
+        self.publisher.as_ref()?.find_version(number, lsn)
     }
 
     pub fn install_superseded_page(&mut self, version: PageVersion) {
@@ -354,11 +408,6 @@ impl PageCache {
         self.history.is_following = false;
     }
 
-    /// Spares the next [`Self::advance`] the comparison of these pages with their new versions.
-    pub(crate) fn set_prepared_deltas(&mut self, deltas: PreparedDeltas) {
-        self.history.prepared_deltas = deltas;
-    }
-
     pub fn discard_history(&mut self) {
         self.history.discard_versions();
     }
@@ -371,6 +420,7 @@ impl PageCache {
     pub fn contains_page(&self, number: PageNumber, lsn: Lsn) -> bool {
         self.pages.contains_key(&number) && self.get_last_written_lsn(number) <= lsn
             || self.history.mark_used(number, lsn)
+            || self.find_shared_version(number, lsn).is_some()
     }
 
     /// Returns the cached pages from most to least recently used, after page 1.
@@ -453,32 +503,32 @@ impl PageCache {
                     self.head.schema_lsn = lsn;
                 }
             }
-            let previous = match data {
-                Some(data) => self.pages.insert(number, CachedPage::new(lsn, data)),
+            let previous = match &data {
+                Some(data) => (self.pages).insert(number, CachedPage::new(lsn, data.clone())),
                 None => {
                     self.last_written_lsns.insert(number, lsn);
                     self.pages.remove(&number)
                 }
             };
-            match &previous {
-                Some(page) => self.republish_page(number, page),
-                None => self.publish_new_page(number),
-            }
-            if let Some(CachedPage {
-                first_lsn, data, ..
-            }) = previous
-            {
-                let lsns = first_lsn.min(self.recent_writes.get(number))..=self.head.lsn;
-                let head = self
-                    .pages
-                    .get(&number)
-                    .filter(|_| index < MAX_COMPARED_PAGE_COUNT);
-                (self.history).replace_head(number, lsns, data, head.map(|page| &page.data));
-            }
+            let previous = previous.map(|it| SupersededVersion {
+                number,
+                lsns: it.first_lsn.min(self.recent_writes.get(number))..=self.head.lsn,
+                page: it.data,
+            });
             match has_snapshots {
                 true => self.recent_writes.insert(number, lsn),
                 false => self.recent_writes.reset(lsn),
             }
+            match previous {
+                Some(previous) => {
+                    let may_compare = index < MAX_COMPARED_PAGE_COUNT;
+                    self.supersede_page(previous, lsn, data.as_ref(), may_compare);
+                }
+                None => self.publish_new_page(number),
+            }
+        }
+        if let Some(publisher) = &self.publisher {
+            publisher.directory.set_head_lsn(lsn);
         }
         self.head.lsn = lsn;
         self.head.page_count = page_count;
@@ -555,6 +605,10 @@ impl PageCache {
     pub fn evict_excess_pages(&mut self) {
         let max_count = self.get_max_page_count();
         self.history.set_capacity(max_count / 4);
+        if let Some(publisher) = &mut self.publisher {
+            let free_count = (max_count / 4).saturating_sub(self.history.get_version_count());
+            publisher.remove_versions(&self.history, free_count);
+        }
         while self.get_cached_page_count() > max_count
             && let Some(number) = self.probation.take_victim(max_count, |number| {
                 (self.pages.get(&number)).is_some_and(|page| page.probation_read_count > 0)
@@ -588,5 +642,6 @@ impl Drop for PageCache {
     fn drop(&mut self) {
         let page_count = self.pages.len();
         free_memory(std::mem::take(&mut self.pages), page_count);
+        (self.publisher.take().into_iter()).for_each(|it| it.free(page_count));
     }
 }

@@ -18,14 +18,11 @@ use tenure_protocol::Lsn;
 use tenure_protocol::page::PageNumber;
 use tenure_runtime::memory::free_memory;
 
-use crate::block_delta::PreparedDelta;
 use crate::stamped_page::StampedPage;
 use crate::version_chain::VersionChain;
 
 /// A page and the LSNs at which a version of it was current. The last of those identifies the version.
 type VersionKey = (PageNumber, RangeInclusive<Lsn>);
-
-pub(crate) type PreparedDeltas = FxHashMap<PageNumber, PreparedDelta>;
 
 const MAX_YOUNG_COUNT: usize = 256;
 /// Enough for the snapshots that a candidate first learns of at the freeze.
@@ -45,8 +42,6 @@ pub(crate) struct History {
     /// The cache applies another writer's records, and may yet get that writer's snapshots. So young
     /// versions stay even if no snapshot can read them.
     pub is_following: bool,
-    /// Those of the commit that is being published.
-    pub prepared_deltas: PreparedDeltas,
     /// Each snapshot LSN with its number of readers, in ascending order.
     snapshots: VecDeque<(Lsn, usize)>,
     chains: FxHashMap<PageNumber, VersionChain>,
@@ -60,7 +55,6 @@ impl History {
     pub fn new(capacity: usize) -> Self {
         Self {
             is_following: false,
-            prepared_deltas: FxHashMap::default(),
             snapshots: VecDeque::new(),
             chains: FxHashMap::default(),
             young_queue: VecDeque::new(),
@@ -160,7 +154,7 @@ impl History {
     }
 
     /// Returns whether an open snapshot has one of `lsns`.
-    fn is_visible(&self, lsns: &RangeInclusive<Lsn>) -> bool {
+    pub fn is_visible(&self, lsns: &RangeInclusive<Lsn>) -> bool {
         let index = self
             .snapshots
             .partition_point(|(lsn, _)| lsn < lsns.start());
@@ -200,8 +194,7 @@ impl History {
             Some(_) => Some(self.chains.entry(number).or_default()),
             None => self.chains.get_mut(&number),
         };
-        let delta = self.prepared_deltas.remove(&number);
-        if chain.is_some_and(|it| it.replace_head(old_head, lsns, new_head, delta)) {
+        if chain.is_some_and(|it| it.replace_head(old_head, lsns, new_head)) {
             self.enqueue_version(key);
         }
     }
@@ -209,7 +202,7 @@ impl History {
     /// Follows the removal of `head` from the cache.
     pub fn remove_head(&mut self, number: PageNumber, head: &StampedPage) {
         if let Some(chain) = self.chains.get_mut(&number) {
-            chain.replace_head(head.clone(), None, None, None);
+            chain.replace_head(head.clone(), None, None);
         }
     }
 

@@ -7,6 +7,7 @@
 mod base_pages;
 mod block_delta;
 mod cache;
+mod directory;
 mod fetch;
 mod file;
 mod header;
@@ -38,6 +39,7 @@ pub use history::PageVersion;
 pub use last_written::LastWrittenLsns;
 pub use leaf_scan::LeafScan;
 pub use private_pages::{PrivatePages, UndoPosition};
+pub use published::SharedPages;
 pub use remote::{PageProvider, RemotePages, Retention};
 pub use remote_commit::RemoteCommit;
 pub use snapshot::Snapshot;

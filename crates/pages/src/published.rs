@@ -1,86 +1,32 @@
-//! The cached pages that worker threads can read without the writer's thread.
+//! The writer's side of the [`PageDirectory`].
 //!
-//! The [`PageDirectory`] is a direct-mapped table of head versions. Only the writer's thread changes it, and
-//! never waits for a reader: it invalidates a slot with an atomic store, and leaves a locked one unfilled.
-//! A valid slot always has a page of the cache, so the directory keeps no memory alive by itself.
+//! While executors read the directory, it also takes the place of the [`History`] for the versions that commits
+//! supersede. Those stay whole, and count against the cache's capacity like the history's.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, OnceLock, RwLock};
+use std::sync::Arc;
 
 use tenure_protocol::Lsn;
 use tenure_protocol::page::PageNumber;
+use tenure_runtime::memory::free_memory;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use crate::directory::{PageDirectory, SupersededVersion};
+use crate::history::History;
 use crate::stamped_page::StampedPage;
 
-const SLOTS_PER_CHUNK: usize = 256;
 const MAX_SLOT_COUNT: usize = 1 << 22;
-/// No page has this number.
-const NO_PAGE: PageNumber = 0;
+/// The directory keeps superseded versions until this many records have followed its last use by an executor.
+const SHARING_RECORD_COUNT: u64 = 256;
+/// With this many visits for each new version, at most a third of the kept ones are visible to no snapshot.
+const VISITS_PER_VERSION: usize = 3;
+/// Lets the versions expire after the load has ended.
+const MIN_VISIT_COUNT: usize = 8;
 
-#[derive(Default)]
-struct Slot {
-    /// The page of which `entry` is the head version. It is set only under the write lock, and cleared without it.
-    number: AtomicU32,
-    /// A worker has read the page since the cache last considered evicting it.
-    is_used: AtomicBool,
-    /// With the first LSN at which the page is known to be current.
-    entry: RwLock<Option<(Lsn, StampedPage)>>,
-}
-
-pub struct PageDirectory {
-    /// Their count is a power of two.
-    chunks: Box<[OnceLock<Box<[Slot]>>]>,
-}
-
-impl PageDirectory {
-    /// `lsn` must have been committed before the caller learned of it.
-    pub fn find_page(&self, number: PageNumber, lsn: Lsn) -> Option<StampedPage> {
-        let slot = self.find_slot(number)?;
-        let entry = slot.entry.read().ok()?;
-        let (first_lsn, page) = entry.as_ref()?;
-        slot.is_used.store(true, Ordering::Relaxed);
-        (*first_lsn <= lsn && slot.number.load(Ordering::Acquire) == number).then(|| page.clone())
-    }
-
-    /// Returns whether a worker has read the page since the previous call.
-    pub(crate) fn take_use(&self, number: PageNumber) -> bool {
-        (self.find_slot(number)).is_some_and(|slot| slot.is_used.swap(false, Ordering::Relaxed))
-    }
-
-    fn get_chunk(&self, number: PageNumber) -> &OnceLock<Box<[Slot]>> {
-        &self.chunks[(number as usize / SLOTS_PER_CHUNK) & (self.chunks.len() - 1)]
-    }
-
-    fn find_slot(&self, number: PageNumber) -> Option<&Slot> {
-        Some(&self.get_chunk(number).get()?[number as usize % SLOTS_PER_CHUNK])
-            .filter(|slot| slot.number.load(Ordering::Acquire) == number)
-    }
-
-    /// `page` must be the cached head version.
-    pub(crate) fn insert_page(&self, number: PageNumber, first_lsn: Lsn, page: &StampedPage) {
-        let create_chunk = || (0..SLOTS_PER_CHUNK).map(|_| Slot::default()).collect();
-        let chunk = self.get_chunk(number).get_or_init(create_chunk);
-        let slot = &chunk[number as usize % SLOTS_PER_CHUNK];
-        if let Ok(mut entry) = slot.entry.try_write() {
-            *entry = Some((first_lsn, page.clone()));
-            slot.number.store(number, Ordering::Release);
-        }
-    }
-
-    /// Must accompany each removal or replacement of a cached page. Returns whether it was published.
-    pub(crate) fn remove_page(&self, number: PageNumber) -> bool {
-        let Some(slot) = self.find_slot(number) else {
-            return false;
-        };
-        slot.number.store(NO_PAGE, Ordering::Release);
-        if let Ok(mut entry) = slot.entry.try_write() {
-            *entry = None;
-        }
-        true
-    }
-}
+/// Lets another thread read the cached pages at any snapshot, with [`RemotePages::from_shared`](crate::RemotePages::from_shared).
+#[derive(Clone)]
+pub struct SharedPages(pub(crate) Arc<PageDirectory>);
 
 /// A version that one reader's snapshot has, and the head does not.
 pub struct SupersededPage {
@@ -89,11 +35,17 @@ pub struct SupersededPage {
     _permit: OwnedSemaphorePermit,
 }
 
-/// The writer's side of a [`PageDirectory`].
 pub(crate) struct PagePublisher {
     pub directory: Arc<PageDirectory>,
     /// Every cached page below this number has been inserted into the directory.
     pub first_unpublished_page: PageNumber,
+    /// The records before this LSN leave the versions that they supersede in the directory.
+    sharing_end_lsn: Lsn,
+    /// The directory's superseded versions, in the order of their next visits.
+    version_keys: VecDeque<(PageNumber, RangeInclusive<Lsn>)>,
+    visit_credit: usize,
+    /// The version that the writer's thread has read last.
+    last_read_page: Option<StampedPage>,
     /// Each with the LSN of its snapshot.
     readers: Vec<(Lsn, mpsc::UnboundedSender<SupersededPage>)>,
     /// Bounds the superseded pages that all readers hold. They ask the writer's thread for any others.
@@ -102,16 +54,85 @@ pub(crate) struct PagePublisher {
 
 impl PagePublisher {
     /// `capacity` is that of the cache, in pages.
-    pub fn new(capacity: usize) -> Self {
+    pub fn new(capacity: usize, head_lsn: Lsn) -> Self {
         let slot_count = capacity.saturating_mul(2).min(MAX_SLOT_COUNT);
-        let chunk_count = slot_count.div_ceil(SLOTS_PER_CHUNK).next_power_of_two();
-        let chunks = (0..chunk_count).map(|_| OnceLock::new()).collect();
         Self {
-            directory: Arc::new(PageDirectory { chunks }),
+            directory: Arc::new(PageDirectory::new(slot_count, head_lsn)),
             first_unpublished_page: 0,
+            sharing_end_lsn: Lsn::ZERO,
+            version_keys: VecDeque::new(),
+            visit_credit: 0,
+            last_read_page: None,
             readers: Vec::new(),
             superseded_budget: Arc::new(Semaphore::new(slot_count / 8)),
         }
+    }
+
+    /// Frees it, on another thread if that would stall this one. `page_count` is that of the cache.
+    pub fn free(self, page_count: usize) {
+        free_memory(self.directory, page_count + self.version_keys.len());
+    }
+
+    pub fn share_pages(&mut self, head_lsn: Lsn) -> SharedPages {
+        self.sharing_end_lsn = Lsn(head_lsn.0 + SHARING_RECORD_COUNT);
+        SharedPages(self.directory.clone())
+    }
+
+    /// Returns whether the directory keeps the versions that the record at `lsn` supersedes.
+    pub fn is_sharing(&self, lsn: Lsn) -> bool {
+        lsn < self.sharing_end_lsn
+    }
+
+    pub fn get_version_count(&self) -> usize {
+        self.version_keys.len()
+    }
+
+    /// Like [`PageDirectory::set_head`]. Returns `superseded` if the directory has not kept it.
+    pub fn replace_head(
+        &mut self,
+        head: (Lsn, &StampedPage),
+        superseded: SupersededVersion,
+    ) -> Option<SupersededVersion> {
+        let key = (superseded.number, superseded.lsns.clone());
+        let refused_version = self.directory.set_head(key.0, head, Some(superseded));
+        if refused_version.is_none() {
+            self.version_keys.push_back(key);
+            self.visit_credit += VISITS_PER_VERSION;
+        }
+        refused_version
+    }
+
+    pub fn find_version(&self, number: PageNumber, lsn: Lsn) -> Option<SupersededVersion> {
+        (!self.version_keys.is_empty()).then(|| self.directory.find_superseded(number, lsn))?
+    }
+
+    pub fn read_version(&mut self, number: PageNumber, lsn: Lsn) -> Option<&StampedPage> {
+        let version = self.find_version(number, lsn)?;
+        Some(self.last_read_page.insert(version.page))
+    }
+
+    /// Starts with the versions that were added or visited last.
+    pub fn iter_version_keys(&self) -> impl Iterator<Item = &(PageNumber, RangeInclusive<Lsn>)> {
+        self.version_keys.iter().rev()
+    }
+
+    /// Removes some of the versions that no snapshot of `history` can read, and any beyond `max_count`.
+    pub fn remove_versions(&mut self, history: &History, max_count: usize) {
+        let excess_count = self.version_keys.len().saturating_sub(max_count);
+        let visit_count = std::mem::take(&mut self.visit_credit).max(MIN_VISIT_COUNT);
+        let mut removed_pages = Vec::new();
+        for _ in 0..visit_count.max(excess_count).min(self.version_keys.len()) {
+            let is_excess = self.version_keys.len() > max_count;
+            let (number, lsns) = (self.version_keys.pop_front()).expect("the count is bounded");
+            let page = (is_excess || !history.is_visible(&lsns))
+                .then(|| self.directory.remove_superseded(number, *lsns.end()));
+            match page.flatten() {
+                Some(page) => removed_pages.push(page),
+                None => self.version_keys.push_back((number, lsns)),
+            }
+        }
+        let removed_count = removed_pages.len();
+        free_memory(removed_pages, removed_count);
     }
 
     pub fn has_readers(&self) -> bool {
@@ -145,5 +166,86 @@ impl PagePublisher {
                 });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+    use tenure_protocol::page::PAGE_SIZE;
+    use tenure_runtime::memory::NodeMemory;
+
+    use super::*;
+    use crate::{PageCache, RemotePages};
+
+    const PAGE_COUNT: u32 = 40;
+
+    fn create_cache(capacity: usize) -> PageCache {
+        static NODE_MEMORY: NodeMemory = NodeMemory::new(usize::MAX, usize::MAX);
+        PageCache::new(Lsn::ZERO, PAGE_COUNT, capacity * PAGE_SIZE, &NODE_MEMORY)
+    }
+
+    /// Commits random pages while snapshots open and close. Returns how many reads of those have missed.
+    fn count_misses(seed: u64, capacity: usize) -> usize {
+        let (random, mut cache) = (&mut SmallRng::seed_from_u64(seed), create_cache(capacity));
+        let create_page = |byte| StampedPage::copy_from(&[byte; PAGE_SIZE]);
+        // The first byte of each page at each LSN.
+        let mut states = vec![[0; PAGE_COUNT as usize + 1]];
+        (1..=PAGE_COUNT).for_each(|it| cache.install_page(it, Lsn::ZERO, &[0; PAGE_SIZE]));
+        let (mut snapshots, mut miss_count) = (Vec::new(), 0);
+        for lsn in (1..500).map(Lsn) {
+            let pages = cache.share_pages().unwrap();
+            snapshots.push(cache.get_head().lsn);
+            cache.open_snapshot(cache.get_head().lsn);
+            while snapshots.len() > random.random_range(0..12) {
+                cache.close_snapshot(snapshots.remove(random.random_range(0..snapshots.len())));
+            }
+            let mut state = states[states.len() - 1];
+            let numbers = Vec::from_iter((1..=PAGE_COUNT).filter(|_| random.random_bool(0.1)));
+            (numbers.iter()).for_each(|it| state[*it as usize] = random.random());
+            let changes = (numbers.iter()).map(|it| (*it, Some(create_page(state[*it as usize]))));
+            cache.advance(lsn, PAGE_COUNT, changes);
+            states.push(state);
+            assert!(cache.get_cached_page_count() <= capacity);
+            for lsn in (lsn.0.saturating_sub(20)..=lsn.0).map(Lsn) {
+                let reader = RemotePages::from_shared(pages.clone(), lsn);
+                for number in 1..=PAGE_COUNT {
+                    let expected = states[lsn.0 as usize][number as usize];
+                    let own_page = cache.read_page(number, lsn).cloned();
+                    for page in [reader.find_page(number), own_page] {
+                        miss_count += usize::from(page.is_none() && snapshots.contains(&lsn));
+                        assert!(page.is_none_or(|it| it[0] == expected), "seed {seed}");
+                    }
+                }
+            }
+        }
+        assert!(cache.get_cached_page_count() < 10 * PAGE_COUNT as usize);
+        miss_count
+    }
+
+    #[test]
+    fn open_snapshots_find_their_versions() {
+        (0..4).for_each(|seed| assert_eq!(count_misses(seed, 10_000), 0));
+    }
+
+    #[test]
+    fn small_cache_has_the_right_version_or_none() {
+        (0..4).for_each(|seed| assert!(count_misses(seed, 32) > 0));
+    }
+
+    #[test]
+    fn dropped_directory_has_no_later_version() {
+        let mut cache = create_cache(100);
+        cache.install_page(2, Lsn::ZERO, &[0; PAGE_SIZE]);
+        let pages = cache.share_pages().unwrap();
+        cache.stop_publishing();
+        let page = StampedPage::copy_from(&[1; PAGE_SIZE]);
+        cache.advance(Lsn(1), PAGE_COUNT, [(2, Some(page))]);
+        assert!(
+            RemotePages::from_shared(pages, Lsn(1))
+                .find_page(2)
+                .is_none()
+        );
     }
 }

@@ -3,6 +3,8 @@
 //! It looks in the [`PageDirectory`], then among the superseded versions that the writer's thread has sent it,
 //! and only then asks that thread. The answer also publishes the cached pages around the missing one.
 //!
+//! A job on an executor has only the directory, and fails at once if that lacks a page.
+//!
 //! The pages that a query asks for ahead of their use are sent to it. It keeps those of its lookups while memory is
 //! spare, so it fetches each only once even if together they exceed the cache.
 
@@ -21,10 +23,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::cache::Version;
+use crate::directory::PageDirectory;
 use crate::fetch::PageMiss;
-use crate::published::{PageDirectory, SupersededPage};
+use crate::published::{SharedPages, SupersededPage};
 use crate::read_ahead::ReadAhead;
-use crate::stamped_page::StampedPage;
+use crate::stamped_page::{PageStamp, StampedPage};
 use crate::store::PageStore;
 use crate::task::PageTask;
 
@@ -66,16 +69,23 @@ struct ReceivedPages {
     reservation: Option<Reservation>,
 }
 
-/// The worker's side.
+/// The worker's or executor's side.
 pub struct RemotePages {
     lsn: Lsn,
-    directory: Arc<PageDirectory>,
+    /// Absent if the cache has dropped it before `lsn`.
+    directory: Option<Arc<PageDirectory>>,
+    /// Absent on an executor.
+    link: Option<Box<ProviderLink>>,
+    pub(crate) max_lookahead_count: usize,
+    pub hit_count: Cell<u64>,
+}
+
+/// How a worker reaches its [`PageProvider`], and what it has got from that.
+struct ProviderLink {
     superseded_pages: RefCell<FxHashMap<PageNumber, SupersededPage>>,
     superseded_queue: RefCell<mpsc::UnboundedReceiver<SupersededPage>>,
     requests: mpsc::UnboundedSender<PageRequest>,
     received_pages: RefCell<ReceivedPages>,
-    pub(crate) max_lookahead_count: usize,
-    pub hit_count: Cell<u64>,
 }
 
 /// The writer's side. Its owner keeps a snapshot open at its version.
@@ -88,19 +98,53 @@ pub struct PageProvider {
     pub requests: mpsc::UnboundedReceiver<PageRequest>,
 }
 
+impl ProviderLink {
+    fn find_page(&self, number: PageNumber) -> Option<StampedPage> {
+        let mut pages = self.superseded_pages.borrow_mut();
+        while let Ok(page) = self.superseded_queue.borrow_mut().try_recv() {
+            pages.insert(page.number, page);
+        }
+        let page = pages.get(&number).map(|it| it.page.clone());
+        page.or_else(|| self.received_pages.borrow().pages.get(&number).cloned())
+    }
+}
+
 impl RemotePages {
+    /// Reads the pages as of `lsn`. A read of one that `pages` lacks fails with [`create_stop_error`].
+    pub fn from_shared(pages: SharedPages, lsn: Lsn) -> Self {
+        Self {
+            lsn,
+            directory: Some(pages.0).filter(|it| it.has_lsn(lsn)),
+            link: None,
+            max_lookahead_count: 0,
+            hit_count: Cell::new(0),
+        }
+    }
+
     /// Returns `None` if only the writer's thread can provide the page.
     pub fn find_page(&self, number: PageNumber) -> Option<StampedPage> {
-        let page = self.directory.find_page(number, self.lsn).or_else(|| {
-            let mut pages = self.superseded_pages.borrow_mut();
-            while let Ok(page) = self.superseded_queue.borrow_mut().try_recv() {
-                pages.insert(page.number, page);
-            }
-            let page = pages.get(&number).map(|it| it.page.clone());
-            page.or_else(|| self.received_pages.borrow().pages.get(&number).cloned())
-        })?;
+        let page = (self.directory.as_ref()?.find_page(number, self.lsn))
+            .or_else(|| self.link.as_ref()?.find_page(number))?;
         self.hit_count.update(|count| count + 1);
         Some(page)
+    }
+
+    /// Returns true only if the page has `stamp`. It is cheaper than [`Self::find_page`].
+    pub(crate) fn has_stamp(&self, number: PageNumber, stamp: PageStamp) -> bool {
+        let has_stamp =
+            (self.directory.as_ref()).is_some_and(|it| it.is_head(number, self.lsn, stamp));
+        self.hit_count.update(|count| count + u64::from(has_stamp));
+        has_stamp
+    }
+
+    /// Follows a miss of `numbers`. Fails on an executor.
+    fn get_link(&self, numbers: &[PageNumber]) -> Result<&ProviderLink, SqlError> {
+        self.link.as_deref().ok_or_else(|| {
+            if let Some(directory) = &self.directory {
+                numbers.iter().for_each(|it| directory.record_miss(*it));
+            }
+            create_stop_error()
+        })
     }
 
     /// Runs on a coroutine.
@@ -114,8 +158,9 @@ impl RemotePages {
         number: PageNumber,
         min_read_ahead_count: u32,
     ) -> Result<(StampedPage, Option<Instant>), SqlError> {
+        let link = self.get_link(&[number])?;
         let (reply, page) = oneshot::channel();
-        let _ = self
+        let _ = link
             .requests
             .send(PageRequest::Page(number, min_read_ahead_count, reply));
         suspend_until(page)?.map_err(|_| create_stop_error())
@@ -128,10 +173,11 @@ impl RemotePages {
         retention: Retention,
         account: &Arc<MemoryAccount>,
     ) -> Result<(), SqlError> {
+        let link = self.get_link(&numbers)?;
         let (reply, pages) = oneshot::channel();
-        let _ = self.requests.send(PageRequest::Batch(numbers, reply));
+        let _ = link.requests.send(PageRequest::Batch(numbers, reply));
         let pages = suspend_until(pages)?.map_err(|_| create_stop_error())?;
-        self.received_pages
+        link.received_pages
             .borrow_mut()
             .add_batch(pages, retention, account);
         Ok(())
@@ -177,13 +223,16 @@ impl PageProvider {
             last_block: None,
             requests,
         };
-        let pages = RemotePages {
-            lsn: version.lsn,
-            directory,
+        let link = ProviderLink {
             superseded_pages: RefCell::default(),
             superseded_queue: RefCell::new(superseded_queue),
             requests: sender,
             received_pages: RefCell::default(),
+        };
+        let pages = RemotePages {
+            lsn: version.lsn,
+            directory: Some(directory),
+            link: Some(Box::new(link)),
             max_lookahead_count: store.cache.borrow().get_max_lookahead_count(),
             hit_count: Cell::new(0),
         };

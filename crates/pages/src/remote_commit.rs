@@ -7,9 +7,7 @@ use tenure_protocol::{Lsn, SqlError};
 use tenure_runtime::clock::get_unix_time_us;
 use tenure_runtime::task::create_stop_error;
 
-use crate::block_delta::PreparedDelta;
 use crate::header::{HEADER_PAGE, is_equivalent, restore_change_counter};
-use crate::history::PreparedDeltas;
 use crate::store::PreparedCommit;
 use crate::{PageStore, RemotePages, Snapshot, StampedPage};
 
@@ -20,8 +18,6 @@ pub struct RemoteCommit {
     page_count: u32,
     /// In ascending order.
     changed_pages: Vec<(PageNumber, StampedPage)>,
-    /// From the new pages to the superseded ones.
-    deltas: PreparedDeltas,
 }
 
 impl Snapshot {
@@ -38,7 +34,6 @@ impl Snapshot {
         }
         let mut builder = RecordBuilder::new(get_unix_time_us(), page_count);
         let mut changed_pages = Vec::with_capacity(pages.count_pages());
-        let mut deltas = PreparedDeltas::default();
         for (number, mut page) in pages.into_pages() {
             let previous = if number == HEADER_PAGE {
                 let header = base_pages.read_page(number)?;
@@ -56,7 +51,6 @@ impl Snapshot {
                     .flatten()
             };
             if builder.add_page(number, previous.as_deref(), &page) {
-                deltas.extend(previous.map(|it| (number, PreparedDelta::compute(&it, &page))));
                 changed_pages.push((number, page));
             }
             if builder.get_size() > self.get_store().max_record_size {
@@ -68,7 +62,6 @@ impl Snapshot {
             builder,
             page_count,
             changed_pages,
-            deltas,
         })
     }
 }
@@ -87,9 +80,6 @@ impl PageStore {
             page_count: commit.page_count,
             staged_run: None,
         };
-        self.cache.borrow_mut().set_prepared_deltas(commit.deltas);
-        let result = self.publish_commit(prepared_commit, commit.changed_pages, || origin);
-        (self.cache.borrow_mut()).set_prepared_deltas(PreparedDeltas::default());
-        result
+        self.publish_commit(prepared_commit, commit.changed_pages, || origin)
     }
 }

@@ -23,7 +23,7 @@ use crate::header::{HEADER_PAGE, read_form_record, write_form_record};
 use crate::index_pages::IndexPages;
 use crate::staging::StagedRun;
 use crate::stamped_page::{StampedPage, copy_page};
-use crate::{Storage, TaskAccessor};
+use crate::{SharedPages, Storage, TaskAccessor};
 
 /// The record of a smaller commit grows as needed, and is built without yielding.
 const MIN_LARGE_COMMIT_PAGE_COUNT: usize = 128;
@@ -77,6 +77,12 @@ impl PageStore {
     #[inline]
     pub fn get_head(&self) -> Version {
         self.cache.borrow().get_head()
+    }
+
+    /// Returns what an executor reads pages from, or `None` while the first calls are still publishing them.
+    /// For some time after a call, it also has the superseded versions that open snapshots can read.
+    pub fn share_pages(&self) -> Option<SharedPages> {
+        self.cache.borrow_mut().share_pages()
     }
 
     /// Passes the page as of `lsn` to `read`. Returns false on a miss.

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use tenure_protocol::Lsn;
 
-use crate::block_delta::{BlockDelta, PreparedDelta};
+use crate::block_delta::BlockDelta;
 use crate::stamped_page::{PageStamp, StampedPage, copy_page};
 
 /// Bounds the deltas that one read applies.
@@ -135,7 +135,6 @@ impl VersionChain {
         old_head: StampedPage,
         lsns: Option<RangeInclusive<Lsn>>,
         new_head: Option<&StampedPage>,
-        prepared_delta: Option<PreparedDelta>,
     ) -> bool {
         if self.depends_on_head() {
             assert!(self.is_head(&old_head), "the head changed without notice");
@@ -149,9 +148,8 @@ impl VersionChain {
             self.remove_base(self.versions.len(), Contents::Whole(old_head.clone()));
             return self.insert_page(lsns.clone(), old_head, None);
         }
-        let delta = (new_head.filter(|_| self.delta_run_length < MAX_DELTA_RUN_LENGTH)).and_then(
-            |new_head| PreparedDelta::take_or_compute(prepared_delta, &old_head, new_head),
-        );
+        let delta = (new_head.filter(|_| self.delta_run_length < MAX_DELTA_RUN_LENGTH))
+            .and_then(|new_head| BlockDelta::compute(&old_head, new_head));
         self.delta_run_length = match delta {
             Some(_) => self.delta_run_length + usize::from(lsns.is_some()),
             None => 0,
@@ -234,16 +232,8 @@ mod tests {
                         let (is_kept, is_cached) =
                             (random.random_bool(0.7), random.random_bool(0.9));
                         let lsns = is_kept.then_some(head_lsn..=head_lsn);
-                        // It can be about another page.
-                        let delta_page = if random.random() {
-                            &head
-                        } else {
-                            &pages[lsn.0 as usize]
-                        };
-                        let delta = (random.random_bool(0.5))
-                            .then(|| PreparedDelta::compute(delta_page, &new_head));
                         let has_grown =
-                            chain.replace_head(head, lsns, is_cached.then_some(&new_head), delta);
+                            chain.replace_head(head, lsns, is_cached.then_some(&new_head));
                         assert_eq!(has_grown, is_kept && !stored.contains(&head_lsn));
                         assert!(is_cached || !chain.depends_on_head());
                         stored.extend(is_kept.then_some(head_lsn));
@@ -263,7 +253,7 @@ mod tests {
         let mut head = StampedPage::copy_from(&ZERO_PAGE);
         for lsn in (0..2 * MAX_DELTA_RUN_LENGTH as u64 + 5).map(Lsn) {
             let new_head = change_page(&head, 3, random);
-            chain.replace_head(head, Some(lsn..=lsn), Some(&new_head), None);
+            chain.replace_head(head, Some(lsn..=lsn), Some(&new_head));
             head = new_head;
         }
         let runs = (chain.versions.make_contiguous())

@@ -337,8 +337,16 @@ impl PageView {
                 .probe_page(number, version.lsn)
                 .map(|page| copy_if_changed(&page));
         }
-        if !(self.store).read_cached(number, version.lsn, &mut copy_if_changed) {
-            copy_if_changed(&self.read_uncached_page(number, version)?);
+        if (self.store).read_cached(number, version.lsn, &mut copy_if_changed) {
+            return Ok(());
+        }
+        let remote_pages = self.get_remote_pages();
+        if let (Some(pages), Some(previous_stamp)) = (&remote_pages, previous_stamp)
+            && pages.has_stamp(number, previous_stamp)
+        {
+            stamp.set(Some(previous_stamp));
+        } else {
+            copy_if_changed(&self.read_uncached_page(number, version, remote_pages)?);
         }
         Ok(())
     }

@@ -213,9 +213,7 @@ async fn prepare_on_executor(
         return None;
     }
     let index = shared.executors.find_batch_worker()?;
-    if !shared.store.cache.borrow_mut().publish_next_pages() {
-        return None;
-    }
+    shared.store.share_pages()?;
     let input = ApplyInput {
         changes: batch.list_changes(),
         sequence_values: marks.values.clone(),

@@ -85,7 +85,7 @@ impl PageView {
         miss.map_or(Ok(()), |miss| self.wait_for_miss(miss).map(drop))
     }
 
-    fn get_remote_pages(&self) -> Option<Rc<RemotePages>> {
+    pub(super) fn get_remote_pages(&self) -> Option<Rc<RemotePages>> {
         self.store.with_task(|it| it.get_remote_pages()).flatten()
     }
 
@@ -108,8 +108,8 @@ impl PageView {
         &self,
         number: PageNumber,
         version: Version,
+        remote_pages: Option<Rc<RemotePages>>,
     ) -> Result<StampedPage, SqlError> {
-        let remote_pages = self.get_remote_pages();
         if let Some(page) = remote_pages.as_ref().and_then(|it| it.find_page(number)) {
             return Ok(page);
         }
