@@ -241,6 +241,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A held cursor failed, and its writes committed](bugs/cursors-and-table-locks/held-cursor-commits-after-error.md)
 - [The last round of `CREATE INDEX` held all writers for seconds](bugs/cursors-and-table-locks/index-last-round-blocks-writers.md)
 - [A reader's `INSERT` got `40001` after a change under `LOCK TABLE`](bugs/cursors-and-table-locks/insert-fails-after-exclusive-change.md)
+- [A locking cursor with a volatile call returned rows from after its `DECLARE`](bugs/cursors-and-table-locks/locking-cursor-starts-late.md)
 - [A locking loop got 0A000 when memory was short](bugs/cursors-and-table-locks/locking-loop-hides-memory-limit.md)
 - [A long insert kept the lock of a duplicate that it had ignored](bugs/cursors-and-table-locks/long-insert-keeps-lock.md)
 - [A moved cursor ended its compute node](bugs/cursors-and-table-locks/moved-cursor-on-pooled-connection.md)
@@ -377,6 +378,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`SET NULL` committed an orphan if a trigger replaced the NULL](bugs/foreign-keys/set-null-trigger.md)
 - [A key's change from -0 to 0 ran no action](bugs/foreign-keys/sign-of-zero-key.md)
 - [`TRUNCATE ... CASCADE` took cubic time](bugs/foreign-keys/truncate-cascade-time.md)
+- [An update of an orphan skipped a check that PostgreSQL makes](bugs/foreign-keys/unrecorded-orphan-update.md)
 
 ## bugs/gateway
 
@@ -905,6 +907,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Rare forms of SQL silently differed from PostgreSQL](bugs/sql-semantics/rare-sql-forms.md)
 - [Regular expression groups, and six smaller wrong answers](bugs/sql-semantics/regexp-groups-and-records.md)
 - [A rename and an import failed without need](bugs/sql-semantics/rename-and-import-refusals.md)
+- [`REPEATABLE READ` saw newer rows after its own schema change](bugs/sql-semantics/repeatable-read-after-page-writes.md)
 - [`CREATE OR REPLACE VIEW` changed the domain of a column](bugs/sql-semantics/replaced-view-changes-domain.md)
 - [`CREATE TABLE AS` lost the domain of a function's result](bugs/sql-semantics/result-loses-domain.md)
 - [A routine's statements shared one snapshot](bugs/sql-semantics/routine-shares-snapshot.md)

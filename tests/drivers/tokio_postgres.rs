@@ -281,8 +281,7 @@ async fn prepared_union_fails_once_its_column_has_another_type_modifier() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the query has kept its former modifier")]
-async fn known_issue_prepared_union_with_an_inferred_parameter_follows_a_type_modifier() {
+async fn prepared_union_with_an_inferred_parameter_follows_a_type_modifier() {
     let sql = "SELECT amount FROM prices UNION ALL SELECT amount FROM prices WHERE id = $1";
     assert_fails_after_scale_change(sql, &[&1]).await;
 }

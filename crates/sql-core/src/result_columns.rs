@@ -2,8 +2,8 @@
 
 use tenure_protocol::statement::{Column, ColumnOrigin, checksum_names};
 
-/// Extends [`checksum_names`] by the type modifiers. The modifier of an expression can depend on whether the types of
-/// the parameters are declared. A writer accepts a checksum that `includes_expressions` from cluster version 7 on.
+/// Extends [`checksum_names`] by the type modifiers. A writer accepts a checksum
+/// that `includes_expressions` from cluster version 7 on.
 pub fn checksum_modifiers(columns: &[Column], includes_expressions: bool) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(checksum_names(columns));
     for column in columns {

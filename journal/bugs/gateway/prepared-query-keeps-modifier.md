@@ -17,4 +17,5 @@
 **Later.** So a column of a `UNION` or of `FULL JOIN ... USING` kept its former modifier too, as an independent tester of the fix (a model) found.
 From version 7, the checksum covers expressions if the client has declared the type of every parameter, since the description and the execution then have one plan.
 
-**Still open.** The same with an inferred type (`known_issue_prepared_union_with_an_inferred_parameter_follows_a_type_modifier`). Its values are right.
+**Inferred types.** An inferred parameter took the modifier of its neighbor, so a description could differ from its execution. The translation now takes
+the modifiers from a second one with the inferred types declared, and the checksum covers those statements too (`prepared_union_with_an_inferred_parameter_follows_a_type_modifier`).

@@ -11,7 +11,7 @@ use super::portal::{continue_query, create_row_limit_error, prepare_repetition};
 use super::repetition::open_stream;
 use super::row_locks::{append_locks, collect_row_locks};
 use crate::connection::{Plan, Progress, RunningPlan};
-use crate::sqlite::{SystemEnvironment, WritePosition};
+use crate::sqlite::SystemEnvironment;
 use crate::statement::output::{StartedStatement, describe_plan};
 use crate::statement::scope::TransactionScope;
 use crate::transaction::{
@@ -74,11 +74,10 @@ pub fn declare_portal(
         CursorState::Calling(calls) => CursorState::Declared(Continuation::Calls(calls)),
         _ => {
             // A locking clause needs the newest rows.
-            let has_own_snapshot =
-                plan.is_read_only && plan.steps.is_empty() && !plan.needs_write_lock;
-            let snapshot = has_own_snapshot.then(|| scope.get_snapshot());
-            let position = scope.transaction.get_write_position();
-            postpone_start(scope, portal, snapshot, position)
+            let needs_newest_rows =
+                !plan.is_read_only || !plan.steps.is_empty() || plan.needs_write_lock;
+            let snapshot = scope.get_snapshot();
+            postpone_start(scope, portal, snapshot, needs_newest_rows)
         }
     };
 }
@@ -86,13 +85,15 @@ pub fn declare_portal(
 fn postpone_start(
     scope: &TransactionScope<'_>,
     portal: &Portal,
-    snapshot: Option<Rc<Snapshot>>,
-    position: WritePosition,
+    snapshot: Rc<Snapshot>,
+    needs_newest_rows: bool,
 ) -> CursorState {
     CursorState::Declared(Continuation::Start(Box::new(PostponedStart {
         // At the other levels, the transaction's snapshot gives the same results as that of its `DECLARE`.
-        snapshot: snapshot.filter(|_| scope.transaction.isolation == IsolationLevel::ReadCommitted),
-        position,
+        snapshot: (scope.transaction.isolation == IsolationLevel::ReadCommitted)
+            .then_some(snapshot),
+        needs_newest_rows,
+        position: scope.transaction.get_write_position(),
         tables: portal.tables.clone(),
     })))
 }
@@ -132,9 +133,8 @@ pub async fn read_declared_queries(scope: &mut TransactionScope<'_>) -> Result<(
             return Err(error);
         }
         // The first fetch then starts the query again, and gets any error of its own.
-        let snapshot = (!query.locks_rows()).then(|| query.snapshot.clone());
-        let position = scope.transaction.get_write_position();
-        let state = postpone_start(scope, &scope.transaction.portals[index], snapshot, position);
+        let (portal, snapshot) = (&scope.transaction.portals[index], query.snapshot.clone());
+        let state = postpone_start(scope, portal, snapshot, query.locks_rows());
         scope.transaction.portals[index].state = state;
     }
     Ok(())

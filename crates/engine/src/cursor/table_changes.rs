@@ -94,7 +94,8 @@ pub fn find_declared_snapshot(
         start.snapshot.clone()?,
         scope.context.shared.store.get_head(),
     );
-    let is_usable = snapshot.get_version().schema_lsn == head.schema_lsn
+    let is_usable = !start.needs_newest_rows
+        && snapshot.get_version().schema_lsn == head.schema_lsn
         && scope.transaction.buffer.len() == start.position.buffer_length
         && scope.transaction.page_writes.is_none()
         && !(scope.connection.as_ref()).is_some_and(|it| it.has_private_state());

@@ -105,10 +105,9 @@ pub fn run_write(
                     .set_constraint_mode(mode)
                     .map(|()| ReturnedRows::default())
             }
-            None if translation.is_definition => handle
-                .run_schema_change(&translation.statements, || {
-                    runner.run_each_statement(plan, run_statement)
-                }),
+            None if translation.is_definition => handle.run_schema_change(translation, || {
+                runner.run_each_statement(plan, run_statement)
+            }),
             None => runner.run_each_statement(plan, run_statement),
         })?;
     // A script returns no rows.

@@ -193,7 +193,8 @@ impl DeferredChecks {
 
     /// Precedes the commit.
     pub fn check_all(&mut self, checker: &impl KeyChecker) -> Result<(), SqlError> {
-        (self.iter_pending_keys()).try_for_each(|key| key.check_changes(checker))
+        let result = (self.iter_pending_keys()).try_for_each(|key| key.check_changes(checker));
+        result.map_err(|error| self.updated_children.convert_violation(error))
     }
 
     /// Runs `SET CONSTRAINTS`.
@@ -202,9 +203,10 @@ impl DeferredChecks {
         checker: &impl KeyChecker,
         mode: &ConstraintMode,
     ) -> Result<(), SqlError> {
-        (self.iter_pending_keys())
+        let result = (self.iter_pending_keys())
             .filter(|it| !mode.is_deferred && it.key.is_affected_by(mode))
-            .try_for_each(|key| key.check_changes(checker))?;
+            .try_for_each(|key| key.check_changes(checker));
+        result.map_err(|error| self.updated_children.convert_violation(error))?;
         if self.modes.last() != Some(mode) {
             self.size += mode.get_size();
             self.charge.grow_to(self.size)?;

@@ -11,7 +11,7 @@ use std::{ptr, slice};
 use rusqlite::{Connection, ffi};
 use tenure_protocol::SqlError;
 use tenure_runtime::coroutine::report_failure;
-use tenure_sql::describe_violation;
+use tenure_sql::{Translation, describe_violation};
 
 use super::statement::convert_string;
 use super::{Handle, SystemEnvironment};
@@ -85,24 +85,25 @@ impl Handle {
         unsafe { attachment.1.0.as_mut() }.map(action)
     }
 
-    /// Runs `change`, which consists of `statements`, and fails if it would invalidate a deferred check.
+    /// Runs `change`, which has this `translation`, and fails if it would invalidate a deferred check.
     pub fn run_schema_change<T>(
         &self,
-        statements: &[String],
+        translation: &Translation,
         change: impl FnOnce() -> Result<T, SqlError>,
     ) -> Result<T, SqlError> {
         let check = || {
             self.use_deferred_checks(|checks| {
                 checks
-                    .check_trigger_tables(statements)
+                    .check_trigger_tables(&translation.statements)
                     .and_then(|()| checks.check_schema_change(self))
             })
             .transpose()
         };
         check()?;
         let attachment = Attachment::new(self, None, None);
-        let output = change()?;
+        let output = self.track_row_versions(translation, change)?;
         drop(attachment);
+        self.record_unvalidated_key(translation);
         check().map(|_| output)
     }
 
@@ -286,7 +287,7 @@ extern "C" fn tenure_write_child(
     convert_result(get_queue(queue).record_child_write(&write))
 }
 
-/// Returns whether the transaction has updated the row before.
+/// Returns whether the transaction may have written the row before.
 #[unsafe(no_mangle)]
 extern "C" fn tenure_record_child_update(
     checks: Option<&mut DeferredChecks>,
@@ -341,6 +342,10 @@ extern "C" fn tenure_report_violation(
         && (checks.as_deref()).is_some_and(|checks| key.describe_if_copied(checks).is_some())
     {
         return ffi::SQLITE_OK;
+    } else if is_child
+        && let Some(error) = (checks.as_deref()).and_then(|it| it.updated_children.find_refusal())
+    {
+        return convert_result(Err(error));
     } else if let Some(checks) = checks.filter(|_| !is_child)
         && let Some(key) = key.describe_if_deferred(checks, kind)
     {

@@ -19,6 +19,7 @@ mod pager_cache;
 mod pragma;
 mod routine_hook;
 mod row_hook;
+mod row_versions;
 mod rows;
 mod saved_pages;
 mod sequence_hook;

@@ -21,7 +21,7 @@ use crate::state::DatabaseState;
 use crate::task::Task;
 use crate::transaction::{
     AccessOptions, AccessOutcome, Portal, Restart, SkippingState, StatementAccess, Transaction,
-    UndoLogs, UnfetchedWrites, WriteTarget,
+    UndoLogs, UnfetchedWrites, WriteTarget, create_newer_table_error,
 };
 
 /// The limit on a write buffer while its database or node is short of memory.
@@ -387,7 +387,7 @@ impl TransactionScope<'_> {
             options,
             std::mem::take(&mut transaction.buffer),
             (&transaction.page_rows, &transaction.read_tables),
-            (transaction.page_writes.as_ref()).map(|it| &it.changes.written_trees),
+            (transaction.page_writes.as_ref()).map(|it| &it.changes),
         );
         let run_function = |connection: &mut Connection| {
             let handle = connection.handle.clone();
@@ -395,11 +395,22 @@ impl TransactionScope<'_> {
                 function(connection, &mut transaction.deferred_checks)
             })
         };
-        let result = connection.run(task, run_function).await;
+        let mut result = connection.run(task, run_function).await;
         if let Some(actions) = channel_actions.take() {
             transaction.channel_actions = actions;
         }
         let (buffer, mut outcome) = access.finish();
+        // A queued check reads its own row again before it reports a violation.
+        let is_violation =
+            matches!(&result, Err(it) if it.state == SqlState::FOREIGN_KEY_VIOLATION);
+        if !outcome.newer_tables.is_empty()
+            && !is_violation
+            && outcome.restart.is_none()
+            && task.check_interrupt().is_ok()
+        {
+            self.forbid_recovery();
+            result = Err(create_newer_table_error());
+        }
         self.end_access(options, buffer, &mut outcome, result.as_ref().err());
         (result, outcome)
     }
@@ -414,7 +425,7 @@ impl TransactionScope<'_> {
     ) {
         self.transaction.buffer = buffer;
         if let Some(page_writes) = &mut self.transaction.page_writes {
-            (page_writes.changes.original_lsn).take_if(|_| outcome.has_read_newer_page);
+            (page_writes.changes.newer_copies).append(&mut outcome.newer_copies);
         }
         if !options.can_restart {
             self.record_skipping_scans(outcome, Some(options.snapshot_lsn));

@@ -16,7 +16,9 @@ use tenure_transaction::{
 };
 
 use super::table_reads::create_overwrite_error;
-use super::{PageRemovals, PageRowLog, StatementScans, TableReads, create_update_conflict_error};
+use super::{
+    PageChanges, PageRemovals, PageRowLog, StatementScans, TableReads, create_update_conflict_error,
+};
 use crate::locks::{LockWaiter, RecordingGuard};
 use crate::row_state::clause_state::{ClaimId, CursorKeys};
 use crate::sqlite::{
@@ -118,8 +120,10 @@ pub struct AccessOutcome {
     pub has_newer_child: bool,
     /// It has inserted a key that a commit after [`AccessOptions::original_lsn`] has freed.
     pub has_reused_key: bool,
-    /// It has used a table that has changed since [`AccessOptions::page_original_lsn`].
-    pub has_read_newer_page: bool,
+    /// The tables that it has read although they have changed since [`AccessOptions::page_original_lsn`].
+    pub newer_tables: Vec<TreeId>,
+    /// See [`PageChanges::newer_copies`].
+    pub newer_copies: Vec<TreeId>,
     /// Empty unless the statement writes pages.
     pub written_trees: BTreeSet<TreeId>,
     pub page_removals: PageRemovals,
@@ -138,8 +142,8 @@ pub struct StatementAccess<'a> {
     page_rows: &'a PageRowLog,
     /// The tables that the transaction's earlier statements have read.
     read_tables: &'a TableReads,
-    /// The trees whose pages the transaction's earlier statements have written.
-    written_trees: Option<&'a BTreeSet<TreeId>>,
+    /// Those of the transaction's earlier statements.
+    page_changes: Option<&'a PageChanges>,
     /// The size of the buffer that is counted against the node, and the part of it that this statement holds.
     reserved_growth: RefCell<(usize, Vec<Reservation>)>,
     /// The latest reads of single keys. If the statement inserts such a key, its lock replaces the read.
@@ -148,7 +152,6 @@ pub struct StatementAccess<'a> {
     last_rowid: Cell<Option<(TreeId, i64)>>,
     /// The keys that its uniqueness checks have not found since its last write.
     absent_keys: RefCell<Vec<(Rc<TreeSchema>, Key)>>,
-    has_hidden_parent: Cell<bool>,
     /// The tables that the cursors of its routines lock.
     tracked_cursors: RefCell<Vec<Weak<CursorKeys>>>,
     last_tracked_position: Cell<usize>,
@@ -183,7 +186,7 @@ impl<'a> StatementAccess<'a> {
         options: AccessOptions,
         buffer: WriteBuffer,
         (page_rows, read_tables): (&'a PageRowLog, &'a TableReads),
-        written_trees: Option<&'a BTreeSet<TreeId>>,
+        page_changes: Option<&'a PageChanges>,
     ) -> Self {
         Self {
             task,
@@ -196,11 +199,10 @@ impl<'a> StatementAccess<'a> {
             buffer: RefCell::new(buffer),
             page_rows,
             read_tables,
-            written_trees,
+            page_changes,
             lookups: RefCell::default(),
             last_rowid: Cell::new(None),
             absent_keys: RefCell::default(),
-            has_hidden_parent: Cell::new(false),
             tracked_cursors: RefCell::default(),
             last_tracked_position: Cell::new(0),
             page_log_error: RefCell::default(),
@@ -357,6 +359,11 @@ impl<'a> StatementAccess<'a> {
                 is_constraint_check,
             })),
         }
+    }
+
+    fn has_written_pages(&self, tree: TreeId) -> bool {
+        (self.page_changes).is_some_and(|it| it.written_trees.contains(&tree))
+            || self.outcome.borrow().written_trees.contains(&tree)
     }
 
     fn is_stale(&self, tree: TreeId, key: &Key, mode: LockMode, since: Lsn) -> bool {
@@ -773,13 +780,8 @@ impl TreeAccess for StatementAccess<'_> {
     }
 
     fn is_parent_hidden(&self, tree: TreeId, key: &Key) -> Result<bool, SqlError> {
-        // A queued check repeats the lookup after it has read the child.
-        let is_at_original =
-            !self.outcome.borrow().has_read_newer_page || self.has_hidden_parent.get();
         // The entry of a tree that the transaction has written in pages may be its own.
-        let is_written = self.written_trees.is_some_and(|it| it.contains(&tree))
-            || self.outcome.borrow().written_trees.contains(&tree);
-        let page_lsn = (self.options.page_original_lsn).filter(|_| is_at_original && !is_written);
+        let page_lsn = (self.options.page_original_lsn).filter(|_| !self.has_written_pages(tree));
         let Some(lsn) = self.options.original_lsn.or(page_lsn) else {
             return Ok(false);
         };
@@ -792,7 +794,6 @@ impl TreeAccess for StatementAccess<'_> {
         {
             return Ok(false);
         } else if !self.is_stale(tree, key, LockMode::KeyShare, lsn) {
-            self.has_hidden_parent.set(true);
             return Ok(true);
         }
         // The original snapshot may have another row with that key.
@@ -800,12 +801,39 @@ impl TreeAccess for StatementAccess<'_> {
         page_lsn.map_or(Ok(false), |_| Err(create_update_conflict_error()))
     }
 
-    fn record_page_read(&self, tree: TreeId) {
-        if let Some(lsn) = self.options.page_original_lsn
-            && self.is_stale(tree, &Key::default(), LockMode::Write, lsn)
+    fn has_left_snapshot(&self) -> bool {
+        self.options.page_original_lsn.is_some()
+    }
+
+    fn record_page_read(&self, table: TreeId) {
+        let (Some(lsn), Some(changes)) = (self.options.page_original_lsn, self.page_changes) else {
+            return;
+        };
+        let outcome = &mut *self.outcome.borrow_mut();
+        if !outcome.newer_tables.contains(&table)
+            && (changes.newer_copies.contains(&table)
+                || outcome.newer_copies.contains(&table)
+                || self.is_stale(table, &Key::default(), LockMode::Write, lsn)
+                    && changes.is_initial_table(table))
         {
-            self.outcome.borrow_mut().has_read_newer_page = true;
+            outcome.newer_tables.push(table);
         }
+    }
+
+    fn count_newer_tables(&self) -> usize {
+        self.outcome.borrow().newer_tables.len()
+    }
+
+    fn allow_newer_tables(&self, start: usize, copies: &[TreeId]) {
+        let outcome = &mut *self.outcome.borrow_mut();
+        if outcome.newer_tables.drain(start..).count() > 0 {
+            outcome.newer_copies.extend(copies);
+        }
+    }
+
+    fn has_written_table(&self, table: TreeId) -> bool {
+        self.has_written_pages(table)
+            || !(self.buffer.borrow().view_tree(table, usize::MAX)).is_empty()
     }
 
     fn lock_clause_row(&self, row: ClauseRow<'_>) -> Result<ClauseOutcome, SqlError> {

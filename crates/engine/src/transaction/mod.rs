@@ -32,7 +32,9 @@ pub use self::access::{
     get_write_mode,
 };
 pub use self::checkpoint::{Checkpoint, UndoLogs};
-pub use self::errors::{create_conflict_error, create_update_conflict_error};
+pub use self::errors::{
+    create_conflict_error, create_newer_table_error, create_update_conflict_error,
+};
 pub use self::page_removals::PageRemovals;
 pub use self::page_row_log::PageRowLog;
 pub use self::page_writes::{PageChanges, PageWrites, compute_view_lock_id};

@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use tenure_protocol::version::FieldSince;
 use tenure_protocol::{Lsn, SqlError};
 use tenure_transaction::TreeId;
 
@@ -37,9 +38,12 @@ pub struct PageChanges {
     /// `VACUUM` moves every tree and can renumber rows.
     pub has_rewritten_database: bool,
     initial_objects: Rc<BTreeSet<SchemaObject>>,
-    /// The snapshot that a `REPEATABLE READ` transaction has left for the head, until it uses a table that differs there.
-    /// No later parent is visible meanwhile.
+    /// The snapshot that a `REPEATABLE READ` transaction has left for the head. Only its schema changes can read a table
+    /// that differs there, and no later parent is visible.
     pub original_lsn: Option<Lsn>,
+    /// The tables that its schema changes have copied from one that differs at `original_lsn`.
+    #[serde(with = "FieldSince::<7>")]
+    pub newer_copies: Vec<TreeId>,
 }
 
 /// These run on a coroutine.
@@ -51,7 +55,14 @@ impl PageChanges {
             has_rewritten_database: false,
             initial_objects: read_schema_objects(handle)?.into(),
             original_lsn: None,
+            newer_copies: Vec::new(),
         })
+    }
+
+    /// Returns whether `table` is a client's, and is older than the page writes.
+    pub fn is_initial_table(&self, table: TreeId) -> bool {
+        (self.initial_objects.iter())
+            .any(|it| it.tree == table && !it.table_name.starts_with("sqlite_"))
     }
 
     /// Returns the trees that are new, dropped or redefined.

@@ -85,6 +85,8 @@ pub enum Continuation {
 pub struct PostponedStart {
     /// Present if a later snapshot could give the query other rows: the snapshot at its `DECLARE`.
     pub snapshot: Option<Rc<Snapshot>>,
+    /// The query runs at the newest state instead, and `snapshot` only shows whether its rows have changed.
+    pub needs_newest_rows: bool,
     /// The transaction's writes at its `DECLARE`.
     pub position: WritePosition,
     /// `None` if they are unknown.

@@ -353,15 +353,19 @@ async fn moved_cursor_fails_unless_it_reproduces_its_rows() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: \"4 5 6\"")]
-async fn known_issue_locking_cursor_with_a_volatile_call_has_the_rows_of_its_declaration() {
-    let (_fixture, [mut client, mut other]) = connect_clients(IsolationLevel::ReadCommitted).await;
+async fn locking_cursor_with_a_volatile_call_returns_no_row_from_after_its_declaration() {
     let sql = "SELECT log_call(id) FROM job WHERE id > 3 ORDER BY id FOR UPDATE";
-    client.query("BEGIN").await;
-    declare_cursor(&mut client, 1, sql).await.unwrap();
-    other.query("INSERT INTO job VALUES (6, 0)").await;
-    assert_eq!(
-        run_step(&mut client, create_opening(1, sql, 9)).await,
-        "4 5"
-    );
+    for (id, expected) in [(6, "40001"), (0, "4 5")] {
+        let (_fixture, [mut client, mut other]) =
+            connect_clients(IsolationLevel::ReadCommitted).await;
+        client.query("BEGIN").await;
+        declare_cursor(&mut client, 1, sql).await.unwrap();
+        other
+            .query(&format!("INSERT INTO job VALUES ({id}, 0)"))
+            .await;
+        assert_eq!(
+            run_step(&mut client, create_opening(1, sql, 9)).await,
+            expected
+        );
+    }
 }

@@ -66,19 +66,3 @@ async fn subquery_of_a_delete_alternates_its_condition_and_its_output() {
     let sql = "DELETE FROM t WHERE id IN (SELECT take_number(id) FROM v WHERE take_number(id) > 0) RETURNING id";
     assert_outcomes(setup, &[(sql, "2,4")]).await;
 }
-
-#[tokio::test]
-#[should_panic(expected = "the query shows a later commit")]
-async fn known_issue_repeatable_read_keeps_its_snapshot_after_its_own_schema_change() {
-    let fixture = Fixture::create("CREATE TABLE items (id int);; CREATE TABLE tags (id int)").await;
-    let [mut reader, mut writer] = fixture.connect();
-    reader.state.isolation.database = tenure_protocol::IsolationLevel::RepeatableRead;
-    reader.query("BEGIN;; SELECT count(*) FROM tags").await;
-    writer.query("INSERT INTO items VALUES (1)").await;
-    reader.query("CREATE TABLE notes (id int)").await;
-    let rows = reader.try_query("SELECT id FROM items").await;
-    assert!(
-        rows.is_err() || rows.is_ok_and(|rows| rows.is_empty()),
-        "the query shows a later commit"
-    );
-}

@@ -105,12 +105,29 @@ async fn earlier_trigger_follows_the_c_collation() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <Öl>")]
-async fn known_issue_earlier_generated_column_follows_the_c_collation() {
-    let definition = "ALTER TABLE t ADD title text GENERATED ALWAYS AS (initcap(word)) STORED";
-    let [mut client] = create_earlier_definitions(definition).await.connect();
-    let sql = "INSERT INTO t VALUES (1, 'öl') RETURNING title";
-    assert_outcomes_equal(&client.query(sql).await, &["öL"]);
+async fn earlier_table_follows_the_c_collation() {
+    let insert = "INSERT INTO t (id, word) VALUES (1, 'öl')";
+    for (definition, sql, expected) in [
+        (
+            "ALTER TABLE t ADD title text GENERATED ALWAYS AS (initcap(word)) STORED",
+            format!("{insert};; SELECT title FROM t"),
+            "öA,öL",
+        ),
+        (
+            "ALTER TABLE t ADD CHECK (initcap(word) <> 'öL')",
+            insert.to_owned(),
+            "23514",
+        ),
+        (
+            "CREATE UNIQUE INDEX ON t (initcap(word))",
+            "INSERT INTO t VALUES (1, 'Öa')".to_owned(),
+            "ok",
+        ),
+    ] {
+        let definitions = format!("INSERT INTO t VALUES (0, 'öa');; {definition}");
+        let [mut client] = create_earlier_definitions(&definitions).await.connect();
+        assert_eq!(client.query_outcome(&sql).await, expected, "{definition}");
+    }
 }
 
 #[tokio::test]

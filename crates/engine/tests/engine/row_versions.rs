@@ -86,24 +86,107 @@ async fn repeatable_read_refuses_a_parent_that_is_newer_than_its_snapshot() {
 }
 
 #[tokio::test]
-async fn migration_that_has_read_a_newer_parent_can_refer_to_it() {
-    for insert in [
-        "INSERT INTO child SELECT id FROM parent",
-        "INSERT INTO extra SELECT id FROM parent;; INSERT INTO child SELECT id FROM extra",
-        "TRUNCATE parent CASCADE;; INSERT INTO parent VALUES (1);; INSERT INTO child VALUES (1)",
-        "INSERT INTO parent VALUES (1) ON CONFLICT DO NOTHING;; INSERT INTO child VALUES (1)",
-        "UPDATE parent SET n = 2;; INSERT INTO child VALUES (1)",
+async fn migration_cannot_depend_on_a_newer_parent() {
+    for (insert, expected) in [
+        ("INSERT INTO child SELECT id FROM parent", "40001"),
+        (
+            "TRUNCATE parent CASCADE;; INSERT INTO parent VALUES (1);; INSERT INTO child VALUES (1)",
+            "ok",
+        ),
+        (
+            "INSERT INTO parent VALUES (1) ON CONFLICT DO NOTHING",
+            "40001",
+        ),
+        ("UPDATE parent SET n = 2", "40001"),
     ] {
         let outcome = insert_child_after("CREATE TABLE extra (id int)", insert).await;
-        assert_eq!(outcome, "ok", "{insert}");
+        assert_eq!(outcome, expected, "{insert}");
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <ok>")]
-async fn known_issue_orphan_that_was_written_before_its_key_is_checked_at_its_update() {
-    let setup = "CREATE TABLE person (id int PRIMARY KEY);; CREATE TABLE orphan (id int, n int)";
-    let sql = "BEGIN;; INSERT INTO orphan VALUES (7, 0);;
-        ALTER TABLE orphan ADD FOREIGN KEY (id) REFERENCES person NOT VALID;; UPDATE orphan SET n = 1;; COMMIT";
-    assert_outcomes(setup, &[(sql, "23503")]).await;
+async fn repeatable_read_shows_no_newer_row_after_it_starts_to_write_pages() {
+    let setup = "CREATE TABLE items (id int PRIMARY KEY, n int);; INSERT INTO items VALUES (1, 0);;
+        CREATE TABLE tags (id serial, body text);; INSERT INTO tags (body) VALUES ('old')";
+    let large_write =
+        "INSERT INTO tags (body) SELECT repeat('x', 100000) FROM generate_series(1, 100)";
+    for start in ["CREATE TABLE notes (id int)", large_write] {
+        for (sql, expected) in [
+            ("SELECT id FROM items", "40001"),
+            ("UPDATE items SET n = 2 WHERE n = 0", "40001"),
+            ("DELETE FROM items", "40001"),
+            (
+                "DO $$ BEGIN DELETE FROM items WHERE n = 0; EXCEPTION WHEN OTHERS THEN NULL; END $$",
+                "40001",
+            ),
+            ("CREATE TABLE copied AS TABLE items", "40001"),
+            (
+                "CREATE INDEX ON items (n);; SELECT count(n) FROM items WHERE n = 1",
+                "40001",
+            ),
+            (
+                "ALTER TABLE items ALTER n TYPE text;; SELECT n FROM items",
+                "40001",
+            ),
+            ("SELECT body FROM tags WHERE id = 1", "old"),
+            (
+                "INSERT INTO items VALUES (3, 0);; SELECT nextval('tags_id_seq') > 1",
+                "t",
+            ),
+            (
+                "CREATE INDEX ON items (n);; ALTER TABLE items ALTER n TYPE text, ADD CHECK (id > 0);; COMMIT;; SELECT count(*) FROM items",
+                "2",
+            ),
+        ] {
+            let fixture = Fixture::create(setup).await;
+            let [mut client, mut other] = fixture.connect();
+            client.state.isolation.database = IsolationLevel::RepeatableRead;
+            client.query("BEGIN;; SELECT count(*) FROM tags").await;
+            other
+                .query("UPDATE items SET n = 1;; INSERT INTO items VALUES (2, 1)")
+                .await;
+            client.query(start).await;
+            assert_eq!(client.query_outcome(sql).await, expected, "{start}: {sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn copy_of_a_newer_table_stays_unreadable_after_a_handoff() {
+    let outcome = insert_child_after(
+        "ALTER TABLE tag ADD copied text DEFAULT random()",
+        "TABLE tag",
+    );
+    assert_eq!(outcome.await, "40001");
+}
+
+#[tokio::test]
+async fn update_of_an_orphan_is_refused_if_the_transaction_may_have_written_it() {
+    let setup = "CREATE TABLE person (id int PRIMARY KEY);; INSERT INTO person VALUES (1);;
+        CREATE TABLE orphan (key int PRIMARY KEY, id int, n int);; INSERT INTO orphan VALUES (1, 1, 0), (100000, 7, 0)";
+    const INSERT: &str = "INSERT INTO orphan VALUES (2, 7, 0)";
+    const FILL: &str =
+        "INSERT INTO orphan SELECT key, 1, 0 FROM generate_series(2, 70000) key;; COMMIT;; BEGIN";
+    const UPDATE: &str = "UPDATE orphan SET n = n + 1";
+    for deferral in ["", "INITIALLY DEFERRED"] {
+        let key = format!(
+            "ALTER TABLE orphan ADD FOREIGN KEY (id) REFERENCES person {deferral} NOT VALID"
+        );
+        for (sql, expected) in [
+            (format!("{INSERT};; {key};; {UPDATE}"), "0A000"),
+            (format!("{INSERT};; {key};; {UPDATE} WHERE id = 1"), "ok"),
+            (
+                format!("SAVEPOINT s;; {INSERT};; {key};; ROLLBACK TO s;; {key};; {UPDATE}"),
+                "ok",
+            ),
+            (format!("{key};; {UPDATE}"), "ok"),
+            (format!("{FILL};; {key};; {UPDATE}"), "ok"),
+            (
+                format!("{FILL};; {key};; {UPDATE};; {UPDATE} WHERE id = 7"),
+                "0A000",
+            ),
+        ] {
+            assert_outcomes(setup, &[(&format!("BEGIN;; {sql};; COMMIT"), expected)]).await;
+        }
+    }
 }

@@ -214,10 +214,11 @@ impl Prepared {
     fn get_name_checksum(&self) -> Option<u32> {
         let columns = &self.description.get()?.columns;
         Some(*self.name_checksum.get_or_init(|| {
-            let has_inferred_type = self.get_parameter_types() != self.declared_types;
+            // An execution can declare such a parameter as text, unlike the description.
+            let has_untyped_parameter = self.get_inferred_types().contains(&TypeOid::UNSPECIFIED);
             checksum_modifiers(
                 columns,
-                self.context.can_check_expressions && !has_inferred_type,
+                self.context.can_check_expressions && !has_untyped_parameter,
             )
         }))
     }

@@ -9,16 +9,16 @@ use tenure_sql_core::errors::{create_unsupported_error, is_source_error};
 use tenure_sql_core::functions::{ASCII_PATTERN_PREFIX, WHOLE_ROW_FUNCTION};
 use tenure_sql_core::lexer::Lexer;
 use tenure_sql_core::quoting::{quote_name, unquote_text};
-use tenure_sql_core::routines::calls::{
-    ASCII_COLLATION_SUFFIX, has_volatile_call, iter_routine_ids,
-};
+use tenure_sql_core::routines::calls::{ASCII_COLLATION_SUFFIX, has_volatile_call};
 
+use super::script::Script;
+use super::table::TableEditor;
 use super::trigger::translate_stored_source;
 use super::whole_rows::parse_field_names;
 use crate::compile::{CompiledQuery, compile_stored_query, compile_trigger_condition};
 use crate::resolve::{RoutineScope, list_routine_oids};
 use crate::routines::trigger::TriggerStub;
-use crate::schema::definition::{TriggerDefinition, ViewDefinition};
+use crate::schema::definition::{TriggerDefinition, ViewDefinition, has_case_call};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 
 /// A definition without any of these, in lower case, needs no new translation.
@@ -28,15 +28,6 @@ const AFFECTED_WORDS: [&str; 5] = [
     "unnest",
     "string_agg",
     "pg_typeof",
-];
-/// A definition without any of these, in lower case, has no call that depends on its collation.
-const CASE_WORDS: [&str; 6] = [
-    "pg_lower(",
-    "pg_upper(",
-    "initcap",
-    "regexp",
-    "substring",
-    "similar",
 ];
 /// An incorrect text has too few of these: the fields of `unnest`, and the single evaluation of a volatile value in
 /// `pg_typeof` and in `string_agg(DISTINCT ...)`.
@@ -73,31 +64,32 @@ pub(crate) fn is_mistranslated(
         || has_alias_as_field(object, &stored_sql, &new_sql))
 }
 
-/// Returns whether the view or trigger `object` applies Unicode's case or classes under the `"C"` collation.
+/// Returns whether `stored_sql` applies Unicode's case or classes where its new translation `new_sql` does not.
+pub(super) fn has_fewer_ascii_rules(stored_sql: &str, new_sql: &str) -> bool {
+    let compare_counts =
+        |form| (stored_sql.matches(form).count()).cmp(&new_sql.matches(form).count());
+    [ASCII_PATTERN_PREFIX, ASCII_COLLATION_SUFFIX]
+        .into_iter()
+        .any(|it| compare_counts(it).is_lt())
+        || ["pg_lower(", "pg_upper("]
+            .into_iter()
+            .any(|it| compare_counts(it).is_gt())
+}
+
+/// Returns whether the table, view or trigger `object` applies Unicode's case or classes under the `"C"` collation.
 pub(crate) fn lacks_ascii_rules(
     schema: Schema<'_>,
     object: &StoredObject,
 ) -> Result<bool, SqlError> {
-    let definition = object.sql.to_ascii_lowercase();
-    let has_call = CASE_WORDS.iter().any(|it| definition.contains(it))
-        || iter_routine_ids(&object.sql).next().is_some();
-    if object.namespace == Namespace::Temp || !has_call {
+    if object.namespace == Namespace::Temp {
         return Ok(false);
+    } else if object.kind == ObjectKind::Table {
+        let mut script = Script::new(schema.without_temp());
+        return TableEditor::open(&mut script, object)?.apply_ascii_rules();
     }
-    Ok(try_translate_again(schema, object)?.is_some_and(|texts| {
-        let compare_counts = |form| {
-            texts[0]
-                .matches(form)
-                .count()
-                .cmp(&texts[1].matches(form).count())
-        };
-        [ASCII_PATTERN_PREFIX, ASCII_COLLATION_SUFFIX]
-            .into_iter()
-            .any(|it| compare_counts(it).is_lt())
-            || ["pg_lower(", "pg_upper("]
-                .into_iter()
-                .any(|it| compare_counts(it).is_gt())
-    }))
+    Ok(has_case_call(&object.sql)
+        && try_translate_again(schema, object)?
+            .is_some_and(|[stored_sql, new_sql]| has_fewer_ascii_rules(&stored_sql, &new_sql)))
 }
 
 /// Fails if `object` is a view whose text can give a wrong result with the current tables and routines.

@@ -24,7 +24,7 @@ use crate::schema::definition::{
 };
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
-use crate::translate::Translation;
+use crate::translate::{DefinitionEffects, Translation};
 
 pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ ";
 /// A replaced definition has a constraint of this name. Dropping it makes SQLite change the schema
@@ -128,6 +128,7 @@ pub(crate) struct Script<'a> {
     pub is_removal: bool,
     /// The statement is a `CREATE TABLE AS` that fills a column of a domain.
     pub copies_domain_values: bool,
+    pub effects: DefinitionEffects,
 }
 
 impl<'a> Script<'a> {
@@ -153,6 +154,7 @@ impl<'a> Script<'a> {
             keeps_bindings: false,
             is_removal: false,
             copies_domain_values: false,
+            effects: DefinitionEffects::default(),
         }
     }
 

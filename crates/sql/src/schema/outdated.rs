@@ -16,7 +16,8 @@ use tenure_sql_core::types::Type;
 
 use super::definition::{Expression, TriggerDefinition, ViewDefinition};
 use super::{
-    Column, Generation, Migration, ObjectKind, Relation, RelationKind, Schema, StoredObject,
+    Column, Generation, Migration, Namespace, ObjectKind, Relation, RelationKind, Schema,
+    StoredObject,
 };
 use crate::ddl::{
     check_view_source, is_mistranslated, lacks_ascii_rules, list_counterless_sequences,
@@ -28,6 +29,7 @@ pub(super) struct OutdatedCache {
     /// The triggers and views, by name.
     candidates: OnceCell<HashMap<String, Vec<StoredObject>>>,
     valid_names: RefCell<HashSet<String>>,
+    valid_tables: RefCell<HashSet<String>>,
     has_checked_sequences: Cell<bool>,
 }
 
@@ -95,6 +97,7 @@ impl Schema<'_> {
     /// or if another session has outdated a default.
     pub(crate) fn check_table_expressions(&self, table: &Relation) -> Result<(), SqlError> {
         self.check_temp_defaults(table)?;
+        self.request_table_migration(table)?;
         for column in &table.columns {
             let Some(origin) = &column.origin else {
                 continue;
@@ -124,6 +127,25 @@ impl Schema<'_> {
                 ));
             }
         }
+        Ok(())
+    }
+
+    /// Precedes a write to `table`.
+    fn request_table_migration(&self, table: &Relation) -> Result<(), SqlError> {
+        let valid_tables = &self.cache.outdated.valid_tables;
+        if table.namespace == Namespace::Temp
+            || !table.has_case_call
+            || valid_tables.borrow().contains(&table.name)
+        {
+            return Ok(());
+        }
+        let condition = "type = 'table' AND name = ?1";
+        for object in self.list_objects_in(Namespace::Main, condition, &[&table.name])? {
+            if lacks_ascii_rules(*self, &object)? {
+                (self.source).request_migration(Migration::AsciiRules(object.name))?;
+            }
+        }
+        valid_tables.borrow_mut().insert(table.name.clone());
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use tenure_sql_core::types::{Type, get_array_domain};
 
 use super::definition::{
     ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, Rename,
-    TableDefinition,
+    TableDefinition, has_case_call,
 };
 use super::{Namespace, StoredColumn, matches_name, split_stored_name};
 use crate::schema::definition::list_readable_names;
@@ -34,6 +34,8 @@ pub struct Relation {
     pub indexes: Vec<Vec<IndexColumn>>,
     /// If a column is legacy, the generated text of the checks, generated columns and unique indexes.
     pub translated_expressions: Vec<String>,
+    /// The result of a default, check, generated column or unique index can depend on a collation.
+    pub has_case_call: bool,
     pub has_rowid: bool,
     pub has_triggers: bool,
     /// The function of a trigger can change a row before it is inserted.
@@ -240,6 +242,7 @@ impl Relation {
             unique_keys: Vec::new(),
             indexes: Vec::new(),
             translated_expressions: Vec::new(),
+            has_case_call: false,
             has_rowid: false,
             has_triggers: false,
             has_before_insert_function: false,
@@ -315,13 +318,19 @@ impl Relation {
                     ));
             }
         }
+        let unique_keys = Vec::from_iter(indexes.clone().filter(|it| it.is_unique).map(create_key));
+        let values = (table.columns.iter()).flat_map(|it| it.default.iter().chain(&it.generated));
+        let has_case_call = (table.iter_checks().chain(values).map(|it| &it.sql))
+            .chain(unique_keys.iter().map(|it| &it.target_sql))
+            .any(|sql| has_case_call(sql));
         Self {
+            has_case_call,
             is_legacy: table.is_legacy,
             ignores_case: table.ignores_case,
             indexes: (indexes.clone().filter(|index| index.predicate.is_none()))
                 .map(|index| index.keys.iter().map_while(find_column).collect())
                 .collect(),
-            unique_keys: (indexes.filter(|index| index.is_unique).map(create_key)).collect(),
+            unique_keys,
             translated_expressions,
             has_rowid: table.has_rowid,
             dropped_numbers: table.dropped_numbers.clone(),

@@ -7,12 +7,12 @@
 mod channels;
 mod copy;
 
-use tenure_protocol::statement::{Column, TypeOid};
+use tenure_protocol::statement::{Column, ColumnOrigin, TypeOid};
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::advisory::AdvisoryCall;
 use tenure_sql_core::datetime::ClockLiteral;
 use tenure_sql_core::directives::{BOUND_NAMES_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, check_grammar};
-use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::errors::{create_unsupported_error, is_source_error};
 use tenure_sql_core::split::split_statements;
 use tenure_sql_core::token_stream::TokenCursor;
 use tenure_sql_core::types::{Type, VOID, oid, split_user_oid};
@@ -57,6 +57,17 @@ pub(crate) enum ResultShape {
     Resolved(Vec<Column>),
 }
 
+/// What a definition does with the rows of tables.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct DefinitionEffects {
+    /// It fills a table from a client's query.
+    pub stores_query_result: bool,
+    /// The tables of the main database whose rows it copies to a new tree.
+    pub rebuilt_tables: Vec<String>,
+    /// The table to which it adds a `NOT VALID` foreign key.
+    pub unvalidated_child: Option<(Namespace, String)>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Translation {
     /// Usually one statement. Several run atomically, each prepared after the previous one has run,
@@ -75,6 +86,9 @@ pub struct Translation {
     pub call_timing: CallTiming,
     /// The target of an `INSERT`, `UPDATE` or `DELETE`.
     pub written_table: Option<(Namespace, String)>,
+    /// The statement is an `INSERT` with `ON CONFLICT`.
+    pub has_conflict_clause: bool,
+    pub definition_effects: DefinitionEffects,
     /// The statement is DDL, even if it turns out to change nothing.
     pub is_definition: bool,
     /// It is an `ALTER TABLE` that only drops columns and constraints.
@@ -190,6 +204,7 @@ fn translate_command(
     }
     let mut is_removal = false;
     let mut copies_domain_values = false;
+    let mut definition_effects = DefinitionEffects::default();
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
         Some(command) if command.is_any(DATA_COMMANDS) || command.matches_text("CALL") => {
@@ -235,6 +250,7 @@ fn translate_command(
                 let script = translate_definition(sql, schema)?;
                 is_removal = script.is_removal;
                 copies_domain_values = script.copies_domain_values;
+                definition_effects = script.effects.clone();
                 (script.into_statements()?, ResultShape::default())
             }
         },
@@ -246,6 +262,7 @@ fn translate_command(
         is_definition,
         is_removal,
         copies_domain_values,
+        definition_effects,
         ..Translation::default()
     })
 }
@@ -295,6 +312,37 @@ fn translate_explain(
 }
 
 pub(crate) fn translate_data_statement(
+    sql: &str,
+    declared_types: &[TypeOid],
+    schema: Schema<'_>,
+) -> Result<Translation, SqlError> {
+    let mut translation = translate_with_types(sql, declared_types, schema)?;
+    let inferred_types = translation.describe_parameters();
+    // A client declares the inferred types at each execution, whose columns must have the modifiers of this description.
+    if inferred_types != declared_types
+        && let ResultShape::Resolved(columns) = &mut translation.result_shape
+        && columns.iter().any(may_depend_on_inference)
+        && let ResultShape::Resolved(declared_columns) =
+            translate_with_types(sql, &inferred_types, schema)
+                .or_else(|error| match is_source_error(&error) {
+                    true => Ok(Translation::default()),
+                    false => Err(error),
+                })?
+                .result_shape
+    {
+        for (column, declared) in columns.iter_mut().zip(declared_columns) {
+            column.type_modifier = declared.type_modifier;
+        }
+    }
+    Ok(translation)
+}
+
+/// An inferred parameter takes the modifier of its neighbor, as in `coalesce(code, $1)`, and a declared one has none.
+fn may_depend_on_inference(column: &Column) -> bool {
+    column.origin == ColumnOrigin::default() && column.type_modifier != -1
+}
+
+fn translate_with_types(
     sql: &str,
     declared_types: &[TypeOid],
     schema: Schema<'_>,
@@ -394,6 +442,7 @@ pub(crate) fn translate_single_statement(
             origin,
         });
     let translation = Translation {
+        has_conflict_clause: written_table.is_some() && sql.contains(" ON CONFLICT"),
         statements: vec![sql],
         nested_use,
         fetched_calls: fetched_calls.map(Box::new),

@@ -310,7 +310,14 @@ fn check_row_overwrite(hook: &TreeHook, table: TreeId) -> CodeResult<()> {
 
 #[unsafe(no_mangle)]
 extern "C" fn tenure_record_page_read(hook: &TreeHook, root: u32) {
-    hook.with_access(|access| access.record_page_read(TreeId(root)));
+    hook.with_access(|access| {
+        // An index that the transaction has created has no commits of its own.
+        if access.has_left_snapshot()
+            && let Ok(schema) = hook.get_tree_schema(TreeId(root))
+        {
+            access.record_page_read(schema.table);
+        }
+    });
 }
 
 #[unsafe(no_mangle)]

@@ -201,8 +201,26 @@ pub trait TreeAccess {
         Ok(false)
     }
 
-    /// Reports that a statement which writes pages may show or overwrite an entry of `tree`.
-    fn record_page_read(&self, _tree: TreeId) {}
+    /// Returns whether a `REPEATABLE READ` transaction writes pages at a newer state than its snapshot.
+    fn has_left_snapshot(&self) -> bool {
+        false
+    }
+
+    /// Reports that a statement which writes pages may show or overwrite a row of `table`.
+    fn record_page_read(&self, _table: TreeId) {}
+
+    /// Counts the tables of [`Self::record_page_read`] that differ at the transaction's snapshot, and so fail the statement.
+    fn count_newer_tables(&self) -> usize {
+        0
+    }
+
+    /// Exempts those tables from the index `start` on. The tables `copies` may have their rows.
+    fn allow_newer_tables(&self, _start: usize, _copies: &[TreeId]) {}
+
+    /// Returns whether the transaction has written a row of `table`.
+    fn has_written_table(&self, _table: TreeId) -> bool {
+        false
+    }
 
     /// Adds `write` to the buffer.
     fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError>;

@@ -196,7 +196,7 @@ impl NestedRunner<'_> {
             })
         };
         let row_count = handle.track_definition_writes(|| {
-            handle.run_schema_change(&plan.translation.statements, run_statements)
+            handle.run_schema_change(&plan.translation, run_statements)
         })?;
         redefinition.finish(&handle)?;
         handle.load_schema().map(|()| StatementResult {

@@ -245,6 +245,7 @@ impl<'a> NestedRunner<'a> {
         snapshot: StatementSnapshot,
         run_main: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
+        (self.connection.handle).prepare_row_search(&plan.translation, &plan.table_use);
         let state = StatementState {
             plan: Some(plan.clone()),
             lsn: match self.read_only_depth {

@@ -8,6 +8,7 @@ use crate::bound_source::{BoundSource, find_current_condition};
 use crate::ddl::mistranslations::lacks_ascii_rules;
 use crate::ddl::script::Script;
 use crate::ddl::sequence::alter_sequence;
+use crate::ddl::table::TableEditor;
 use crate::ddl::trigger::{replace_stub, store_action, translate_stored_source};
 use crate::routines::trigger::TriggerStub;
 use crate::schema::definition::{Parser, TriggerDefinition, ViewDefinition};
@@ -42,19 +43,24 @@ pub(super) fn add_counter(script: &mut Script<'_>, stored_name: &str) -> Result<
     alter_sequence(&mut Parser::for_session(&change, script.schema), script)
 }
 
-/// Translates the view or trigger again, with the objects and the constants of its stored text.
+/// Translates the table, view or trigger again, with the objects and the constants of its stored text.
 pub(super) fn apply_ascii_rules(
     script: &mut Script<'_>,
     stored_name: &str,
 ) -> Result<(), SqlError> {
     let schema = script.schema.without_temp();
-    for object in
-        schema.list_objects("type IN ('view', 'trigger') AND name = ?1", &[stored_name])?
-    {
+    for object in schema.list_objects(
+        "type IN ('table', 'view', 'trigger') AND name = ?1",
+        &[stored_name],
+    )? {
         if !lacks_ascii_rules(schema, &object)? {
             continue;
         }
-        if object.kind == ObjectKind::View {
+        if object.kind == ObjectKind::Table {
+            let mut editor = TableEditor::open(script, &object)?;
+            editor.apply_ascii_rules()?;
+            editor.finish()?;
+        } else if object.kind == ObjectKind::View {
             let mut view = ViewDefinition::parse_stored(&object.sql)?;
             if let Ok(bound) = BoundSource::for_view(
                 &object,

@@ -126,6 +126,10 @@ impl TableEditor<'_, '_> {
             }
             ConstraintKind::Foreign(key) => {
                 key.is_validated = Some(checks_rows);
+                if !checks_rows {
+                    let child = (self.get_namespace(), self.object.name.clone());
+                    self.script.effects.unvalidated_child = Some(child);
+                }
                 key.creation_number = Some(self.choose_creation_number()?);
                 let relation = self.build_relation();
                 self.resolve_foreign_key(key, &relation)?;

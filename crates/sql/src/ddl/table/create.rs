@@ -150,6 +150,7 @@ fn create_table_from_query(
     }
     editor.finish()?;
     if source.has_data {
+        script.effects.stores_query_result = true;
         // The last statement gives the row count.
         script.final_statements.push(format!(
             "WITH tenure_rows ({}) AS ({}) INSERT INTO {} SELECT {} FROM tenure_rows",

@@ -4,6 +4,7 @@
 //! then yields the statements: usually an edit of the stored text, and a rebuild if the rows must change.
 
 mod alter;
+mod ascii_rules;
 mod column_operands;
 mod columns;
 mod constraint_names;
@@ -64,6 +65,8 @@ pub(crate) struct TableEditor<'a, 'schema> {
     pub(crate) initial_relation: Option<Relation>,
     /// The value of each added or converted column, as an expression over a stored row.
     pub(crate) column_values: HashMap<String, String>,
+    /// The indexes of the stored generated columns whose values a rebuild must not copy.
+    recomputed_columns: Vec<usize>,
     needs_rebuild: bool,
     has_dropped_not_null: bool,
     /// The value at which a sequence must continue, by the name of its column.
@@ -99,6 +102,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             stored: None,
             initial_relation: None,
             column_values: HashMap::new(),
+            recomputed_columns: Vec::new(),
             needs_rebuild: false,
             has_dropped_not_null: false,
             next_values: HashMap::new(),

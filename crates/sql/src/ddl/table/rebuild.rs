@@ -8,14 +8,17 @@ use tenure_sql_core::violation_messages::REBUILT_TABLE_SUFFIX;
 use super::{Definitions, TableEditor};
 use crate::ddl::dependencies::list_own_triggers;
 use crate::ddl::names::{get_qualifier, qualify_name};
-use crate::schema::StoredObject;
 use crate::schema::definition::{TableDefinition, join_items};
+use crate::schema::{Namespace, StoredObject};
 use crate::tree::ROWID_NAMES;
 
 impl TableEditor<'_, '_> {
     /// Leaves the table without its separate indexes.
     pub(super) fn rebuild_table(&mut self, stored: &Definitions) -> Result<(), SqlError> {
         let (namespace, name) = (self.get_namespace(), self.object.name.clone());
+        if namespace == Namespace::Main {
+            self.script.effects.rebuilt_tables.push(name.clone());
+        }
         self.current
             .table
             .columns
@@ -100,6 +103,7 @@ impl TableEditor<'_, '_> {
         Vec::from_iter((0..stored.columns.len()).filter(|index| {
             let column = &columns[*index];
             column.is_stored
+                && !self.recomputed_columns.contains(index)
                 && (column.generated.as_ref()).is_some_and(|it| !may_have_new_operand(&it.sql))
         }))
     }

@@ -25,6 +25,7 @@ use std::fmt;
 use tenure_sql_core::functions::FUNCTIONS;
 use tenure_sql_core::lexer::{Kind, Lexer};
 use tenure_sql_core::quoting::{quote_name, unquote_text};
+use tenure_sql_core::routines::calls::iter_routine_ids;
 
 pub use self::column::{ColumnDefinition, Identity, UNTYPED_COLUMN_OPTION};
 pub use self::constraint::{
@@ -43,6 +44,16 @@ pub use self::table::{RECHECK_PREFIX, TableDefinition, get_column_number};
 pub(crate) use self::trigger::{Rename, TriggerDefinition};
 pub(crate) use self::type_name::{TypeName, encode_type};
 pub(crate) use self::view::ViewDefinition;
+
+/// A definition without any of these, in lower case, has no call that depends on its collation.
+const CASE_WORDS: [&str; 6] = [
+    "pg_lower(",
+    "pg_upper(",
+    "initcap",
+    "regexp",
+    "substring",
+    "similar",
+];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Expression {
@@ -87,6 +98,12 @@ impl fmt::Display for Expression {
         }
         formatter.write_str(&self.sql)
     }
+}
+
+/// Returns whether the generated text `sql` has a call whose result can depend on its collation.
+pub(crate) fn has_case_call(sql: &str) -> bool {
+    let text = sql.to_ascii_lowercase();
+    CASE_WORDS.iter().any(|it| text.contains(it)) || iter_routine_ids(sql).next().is_some()
 }
 
 pub fn join_items(items: impl IntoIterator<Item = impl ToString>) -> String {
