@@ -15,6 +15,7 @@
 //! - `ddl` builds indexes, assigns OIDs and migrates what earlier releases stored.
 //! - `cursor` returns the rows of a query.
 //! - `statement` has the stages of an attempt, and runs the statements inside one.
+//! - `commit` validates, applies and records the buffers of several sessions together.
 //! - `state` is what a database and its sessions keep between requests.
 //! - `workers` runs long queries and applies commits on other threads.
 //! - `transaction` is an open transaction, and the access of its statements to rows.
@@ -26,6 +27,7 @@
 //!
 //! Below them, [`tenure_pages`] is the file that SQLite sees, and [`tenure_runtime`] lets a call into SQLite wait.
 
+mod commit;
 mod config;
 mod connection;
 mod cursor;

@@ -107,7 +107,7 @@ impl Snapshot {
             .publish_commit(commit, self.private_pages.take().into_pages(), take_origin)
     }
 
-    pub(crate) fn get_store(&self) -> &PageStore {
+    pub fn get_store(&self) -> &PageStore {
         &self.store
     }
 

@@ -8,6 +8,7 @@
 //! refuses every read, write and commit at another one.
 
 mod misses;
+mod part;
 mod size_limit;
 mod spill;
 
@@ -36,7 +37,7 @@ use crate::spilled_pages::SpilledPages;
 use crate::stamped_page::{StampedPage, copy_page};
 use crate::store::PageStore;
 use crate::task::PageTask;
-use crate::{BufferStamp, File};
+use crate::{BufferStamp, File, PartAllocations};
 
 /// No real header has these counters, since their page count exceeds the size limit.
 const STALE_COUNTERS: [u8; 16] = [0xFE; 16];
@@ -87,6 +88,8 @@ pub struct PageView {
     scanned_leaves: RefCell<Vec<PageNumber>>,
     /// Present during [`Self::run_probe`].
     probe: RefCell<Option<Probe>>,
+    /// Present from [`Self::begin_part`] on.
+    part: RefCell<Option<PartAllocations>>,
     /// The reads of committed pages.
     read_count: Cell<u64>,
 }
@@ -111,6 +114,7 @@ impl PageView {
             read_ahead: RefCell::default(),
             scanned_leaves: RefCell::default(),
             probe: RefCell::default(),
+            part: RefCell::default(),
             read_count: Cell::new(0),
         }
     }
@@ -608,9 +612,9 @@ impl File for PageView {
         let old_page_count =
             (snapshot.as_ref()).map_or(self.store.get_head().page_count, |it| it.get_page_count());
         // SQLite never writes its lock page, nor a page that it adds and frees in one transaction.
-        for number in
-            (old_page_count + 1..=page_count).filter(|it| !self.is_in_spilled_overlay(*it))
-        {
+        // The gaps of a part belong to the others.
+        let is_gap = |it: &_| !self.is_in_spilled_overlay(*it) && self.part.borrow().is_none();
+        for number in (old_page_count + 1..=page_count).filter(is_gap) {
             pages
                 .entry(number)
                 .or_insert_with(|| StampedPage::copy_from(&ZERO_PAGE));
@@ -669,4 +673,4 @@ fn create_access_error(operation: &str, number: PageNumber) -> SqlError {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -26,6 +26,7 @@ mod scan;
 mod skipping_scans;
 mod sort_bound;
 mod tree_schema;
+mod write_filter;
 
 pub use self::notifications::{
     ChannelAction, ChannelActions, MAX_CHANNEL_ACTIONS_SIZE, MAX_CHANNEL_COUNT, NotificationQueue,
@@ -51,3 +52,4 @@ pub use scan::Scan;
 pub use skipping_scans::{CommitReads, Scans, SkippedRows, SkippingScans};
 pub use sort_bound::{SortBound, SortField, SortOrder};
 pub use tree_schema::TreeSchema;
+pub use write_filter::WriteFilter;

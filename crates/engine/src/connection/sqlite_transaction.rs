@@ -12,6 +12,7 @@ use tenure_transaction::RowWrite;
 
 use super::Connection;
 use crate::sequences::Values;
+use crate::sqlite::Handle;
 
 /// What the running statement has opened, and its failure therefore rolls back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -172,14 +173,23 @@ impl Connection {
         changes: &[Arc<Vec<RowWrite>>],
         sequence_values: &Values,
     ) -> Result<(), SqlError> {
+        self.commit_with(|handle| {
+            (changes.iter()).try_for_each(|changes| handle.apply_changes(changes))?;
+            handle.write_sequence_values(Namespace::Main, sequence_values)
+        })
+    }
+
+    /// Like [`Self::commit_changes`], for whatever `write` writes.
+    pub fn commit_with(
+        &mut self,
+        write: impl FnOnce(&Handle) -> Result<(), SqlError>,
+    ) -> Result<(), SqlError> {
         self.synchronize_schema()?;
         self.check_kept_writes()?;
         if self.handle.is_autocommit() {
             self.handle.execute_cached("BEGIN")?;
         }
-        (changes.iter()).try_for_each(|changes| self.handle.apply_changes(changes))?;
-        self.handle
-            .write_sequence_values(Namespace::Main, sequence_values)?;
+        write(&self.handle)?;
         self.commit_sqlite_transaction()?;
         self.finish_commit();
         Ok(())

@@ -59,6 +59,8 @@ pub struct Statistics {
     pub worker_query_count: u64,
     /// How many batches of commits have been applied on executor threads.
     pub executor_batch_count: u64,
+    /// How many of those had parts from several executors.
+    pub split_batch_count: u64,
 }
 
 impl Database {
@@ -364,6 +366,7 @@ impl Database {
             offloaded_time,
             worker_query_count: workers.job_count.get(),
             executor_batch_count: self.shared.executor_batch_count.get(),
+            split_batch_count: self.shared.split_batch_count.get(),
             hit_count: store.hit_count.get() + workers.get_hit_count() + executors.get_hit_count(),
             miss_count: store.miss_count.get(),
             cached_page_count: store.cache.borrow().get_cached_page_count(),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use tenure_protocol::SessionId;
-use tenure_transaction::{ReadSet, RowWrite};
+use tenure_transaction::{ReadSet, RowWrite, WriteFilter};
 
 /// A larger commit counts as a change of its whole trees.
 const MAX_COMPARED_CHANGE_COUNT: usize = 256;
@@ -19,6 +19,8 @@ pub struct WriteLock {
     holder: Cell<Option<SessionId>>,
     /// The buffers that the holder has started to commit, each with the session that has its locks.
     running_commits: RefCell<Vec<(SessionId, Arc<Vec<RowWrite>>)>>,
+    /// Has the writes of `running_commits`, if those are several and none is too large to be compared.
+    running_writes: RefCell<Option<WriteFilter>>,
     can_be_bypassed: Cell<bool>,
     waiters: RefCell<VecDeque<(SessionId, Waker)>>,
 }
@@ -51,6 +53,9 @@ impl WriteLock {
             false => (reads.iter())
                 .any(|read| (changes.binary_search_by_key(&read.tree, |it| it.tree)).is_ok()),
         };
+        if (self.running_writes.borrow().as_ref()).is_some_and(|it| !it.may_affect(reads)) {
+            return None;
+        }
         let commits = self.running_commits.borrow();
         let (session, _) = commits.iter().find(|(_, changes)| affects_reads(changes))?;
         Some(*session)
@@ -94,10 +99,24 @@ impl WriteGuard {
     /// `changes` are sorted by tree. Until the guard is dropped, a statement that would lock a read of them waits
     /// for the locks of `session`.
     pub fn add_running_commit(&self, session: SessionId, changes: Arc<Vec<RowWrite>>) {
-        (self.lock.running_commits.borrow_mut()).push((session, changes));
+        let mut commits = self.lock.running_commits.borrow_mut();
+        let mut filter = self.lock.running_writes.borrow_mut();
+        match &mut *filter {
+            _ if changes.len() > MAX_COMPARED_CHANGE_COUNT => *filter = None,
+            Some(filter) => filter.add_writes(&changes),
+            // A single commit needs none.
+            None if matches!(&commits[..], [(_, it)] if it.len() <= MAX_COMPARED_CHANGE_COUNT) => {
+                let filter = filter.insert(WriteFilter::default());
+                filter.add_writes(&commits[0].1);
+                filter.add_writes(&changes);
+            }
+            None => {}
+        }
+        commits.push((session, changes));
     }
 
     pub fn clear_running_commits(&self) {
+        self.lock.running_writes.take();
         self.lock.running_commits.borrow_mut().clear();
     }
 
@@ -113,7 +132,7 @@ impl Drop for WriteGuard {
             return waiters.retain(|(session, _)| *session != self.session);
         }
         self.lock.can_be_bypassed.set(false);
-        self.lock.running_commits.borrow_mut().clear();
+        self.clear_running_commits();
         if let Some((session, waker)) = waiters.pop_front() {
             self.lock.holder.set(Some(session));
             waker.wake();

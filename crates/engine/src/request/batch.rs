@@ -22,8 +22,9 @@ use tenure_transaction::{
     TreeSchema, WriteBuffer,
 };
 
-use super::commit_batch::{CommitBatch, MAX_BATCH_BUFFER_SIZE, is_commit, run_commits};
+use super::commit_batch::{is_commit, run_commits};
 use crate::Completion;
+use crate::commit::{CommitBatch, MAX_BATCH_BUFFER_SIZE};
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::cursor::portal::INITIAL_ROWS_CAPACITY;
 use crate::sequences::{SequenceHighWaterMarks, StatementSequences};

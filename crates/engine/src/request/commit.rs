@@ -8,7 +8,6 @@ use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tenure_pages::HEADER_PAGE;
 use tenure_protocol::SqlError;
 use tenure_protocol::outcome::RecordOrigin;
@@ -18,15 +17,19 @@ use tenure_sql::schema::Namespace;
 use tenure_transaction::{LockRequest, RowWrite};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::commit_queue::{is_backlog, try_commit_in_queue};
 use super::notifications::{check_channel_actions, publish_channel_actions};
 use super::reordering::ReorderedCommit;
+use crate::commit::{
+    are_all_deletions, is_backlog, is_batchable_transaction, is_queue_open, queue_transaction,
+    restore_reads, wait_for_commits,
+};
 use crate::connection::Connection;
 use crate::ddl::migration::MIGRATION_SESSION;
 use crate::ddl::oids::keep_oid_floor;
 use crate::execution::{run_command, start_statement};
 use crate::sequences::SequenceHighWaterMarks;
 use crate::sqlite::SCHEMA_TREE;
+use crate::state::CommitState;
 use crate::statement::attempts::Attempts;
 use crate::statement::high_water_marks::write_private_marks;
 use crate::statement::scope::{RequestContext, TransactionScope};
@@ -171,27 +174,45 @@ async fn wait_for_scan_lock(
     })
 }
 
-/// Returns whether `changes` remove entries and enlarge no tree's contents. That includes `ON DELETE SET NULL`, which
-/// shortens rows and moves their index entries.
-pub fn are_all_deletions(changes: &[RowWrite]) -> bool {
-    let measure_growth = |changes: &[RowWrite], measure: fn(&Bytes) -> usize| -> isize {
-        let get_size = |record: &Option<Bytes>| record.as_ref().map_or(0, measure) as isize;
-        (changes
-            .iter()
-            .map(|it| get_size(&it.new_record) - get_size(&it.old_record)))
-        .sum()
-    };
-    changes.is_empty()
-        || measure_growth(changes, |_| 1) < 0
-            && (changes.chunk_by(|left, right| left.tree == right.tree))
-                .all(|it| measure_growth(it, |_| 1) <= 0 && measure_growth(it, Bytes::len) <= 0)
+/// Commits `changes` together with others, if it would otherwise wait for the write lock. Returns false if it
+/// has had no effect.
+async fn try_commit_in_queue(
+    scope: &mut TransactionScope<'_>,
+    changes: &Arc<Vec<RowWrite>>,
+) -> Result<bool, SqlError> {
+    let (shared, task) = (scope.context.shared, &scope.context.task);
+    scope.release_connection();
+    if !is_queue_open(shared)
+        || scope.connection.is_some()
+        || task.is_login_read_only
+        || !is_batchable_transaction(scope.transaction)
+    {
+        return Ok(false);
+    }
+    let session = scope.context.session;
+    let commits = [queue_transaction(
+        shared,
+        task,
+        session,
+        scope.transaction,
+        changes.clone(),
+    )];
+    task.progress.is_waiting_for_lock.set(true);
+    let result = task.control.wait(wait_for_commits(shared, &commits)).await;
+    task.progress.is_waiting_for_lock.set(false);
+    restore_reads(scope.transaction, &commits[0]);
+    // An interrupt can follow the commit.
+    match commits[0].get_state() {
+        CommitState::Committed => Ok(true),
+        _ => result.map(|()| false),
+    }
 }
 
 /// The record of a queued commit names its session as committed.
 async fn commit_buffer(
     scope: &mut TransactionScope<'_>,
     changes: &Arc<Vec<RowWrite>>,
-    mut may_join_queue: bool,
+    can_join_queue: bool,
 ) -> Result<CommitOutcome, SqlError> {
     let context @ RequestContext {
         shared,
@@ -200,6 +221,7 @@ async fn commit_buffer(
         waiter,
     } = scope.context;
     let (mut miss_count, mut reader_deadline) = (0, None);
+    let (mut may_join_queue, mut was_refused) = (can_join_queue, false);
     loop {
         context.suspend_if_frozen()?;
         // A wait for the write lock would be hidden from the detection of deadlocks.
@@ -210,6 +232,7 @@ async fn commit_buffer(
         let must_wait = context.get_locks().write_lock.get_holder().is_some();
         if (must_wait || is_backlog(shared, 1)) && std::mem::take(&mut may_join_queue) {
             if !Box::pin(try_commit_in_queue(scope, changes)).await? {
+                was_refused = true;
                 continue;
             }
             confirm_marks(context, SequenceHighWaterMarks::default());
@@ -217,8 +240,12 @@ async fn commit_buffer(
         } else if must_wait {
             scope.release_connection();
         }
-        let write_guard = waiter.acquire_write_lock(task).await?;
-        context.wait_for_log_capacity().await?;
+        // A wait for the write lock refuses all queued commits, so the usual reasons of a refusal are checked without it.
+        let mut write_guard = None;
+        if !(std::mem::take(&mut was_refused) && must_wait) {
+            write_guard = Some(waiter.acquire_write_lock(task).await?);
+            context.wait_for_log_capacity().await?;
+        }
         if context.get_locks().get_table().is_overtaken(*session) {
             continue;
         } else if scope.transaction.is_serializable() && !are_reads_current(scope) {
@@ -229,6 +256,7 @@ async fn commit_buffer(
             // No deadlock may take away the locks of an autocommit statement now.
             waiter.finish_step(context.get_locks(), None);
             Box::pin(waiter.wait_before_restart(task, &request)).await?;
+            may_join_queue = can_join_queue;
             continue;
         } else if let Some(lock) = context.get_locks().find_scan_lock(*session, changes) {
             drop(write_guard);
@@ -236,6 +264,9 @@ async fn commit_buffer(
             Box::pin(wait_for_scan_lock(context, lock)).await?;
             continue;
         }
+        let Some(write_guard) = write_guard else {
+            continue;
+        };
         let Ok(reordered) = ReorderedCommit::prepare(scope, changes) else {
             return Ok(CommitOutcome::Conflict);
         };

@@ -1,7 +1,7 @@
 //! Runs the steps of a request, and ends transactions.
 //!
 //! - `worker_batch`, `batch` and `commit_batch` run the short requests of several sessions together.
-//! - `commit_queue` commits the buffers that wait for the write lock together, and `queued_batch` adds many at once.
+//! - `queued_batch` adds the commits of many requests to the commit queue at once.
 //! - `running` takes a session out of the table, and runs the steps of its request in order.
 //! - `step` runs one step, in the session's transaction or in one of its own. `statement` is one that executes or fetches.
 //! - `commit` and `savepoint` end a transaction or a part of it, and `notifications` applies its `NOTIFY`s.
@@ -10,7 +10,6 @@
 mod batch;
 mod commit;
 mod commit_batch;
-mod commit_queue;
 mod notifications;
 mod queued_batch;
 pub mod reordering;

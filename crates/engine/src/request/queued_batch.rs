@@ -22,11 +22,11 @@ use super::batch::{
     find_batchable_plan, find_execution,
 };
 use super::commit_batch::{find_transaction, is_commit};
-use super::commit_queue::{
-    is_backlog, is_queue_busy, is_queue_open, queue_transaction, restore_reads, wait_for_commits,
-};
 use super::running::RunningRequest;
 use crate::Completion;
+use crate::commit::{
+    is_backlog, is_queue_busy, is_queue_open, queue_transaction, restore_reads, wait_for_commits,
+};
 use crate::connection::{Connection, Plan};
 use crate::state::{CommitState, DatabaseState, QueuedCommit};
 
@@ -67,12 +67,14 @@ impl QueuedBatch {
         let is_worthwhile = match shared.get_locks().write_lock.get_holder() {
             Some(_) => is_queue_busy(shared),
             None => {
-                (shared.config.executors).is_some_and(|it| requests.len() >= it.min_request_count)
+                (shared.executors.is_active()
+                    || (shared.config.executors)
+                        .is_some_and(|it| requests.len() >= it.min_request_count))
                     && is_backlog(
                         shared,
                         requests.iter().filter(|it| is_commit(&it.1)).count(),
                     )
-                    && shared.executors.find_batch_worker().is_some()
+                    && shared.executors.accepts_batches()
             }
         };
         if !is_worthwhile || !is_queue_open(shared) {

@@ -348,7 +348,21 @@ unsafe extern "C" fn control_file(
 ) -> c_int {
     /// From `patches/index_builds.c`. Its argument points to a page number.
     const TEST_RESERVED_TRUNK: c_int = 0x7E01;
+    /// From `patches/341-shared-free-list.patch`. So do their arguments, and the first replaces that number.
+    const ALLOCATE_PAGE: c_int = 0x7E02;
+    const FREE_PAGE: c_int = 0x7E03;
+    let get_view = || unsafe { get_file(file) }.as_page_view();
     match operation {
+        ALLOCATE_PAGE => {
+            let number = unsafe { &mut *argument.cast() };
+            match get_view().and_then(|view| view.allocate_page(*number)) {
+                Some(result) => convert_result(result.map(|it| *number = it), ffi::SQLITE_IOERR),
+                None => ffi::SQLITE_NOTFOUND,
+            }
+        }
+        FREE_PAGE if get_view().is_some_and(|it| it.try_free_page(unsafe { *argument.cast() })) => {
+            ffi::SQLITE_OK
+        }
         TEST_RESERVED_TRUNK if unsafe { get_file(file).is_trunk_reserved(*argument.cast()) } => {
             ffi::SQLITE_OK
         }

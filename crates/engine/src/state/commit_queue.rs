@@ -40,7 +40,7 @@ pub enum CommitState {
 }
 
 pub struct QueuedCommit {
-    /// The driver takes it.
+    /// The driver takes it. Absent if the request only waits for the marks of sequences.
     pub commit: Cell<Option<PendingCommit>>,
     /// Must be unchanged since `snapshot_lsn`.
     pub reads: RefCell<ReadSet>,
@@ -66,8 +66,21 @@ impl QueuedCommit {
         snapshot_lsn: Lsn,
         tasks: Vec<Rc<Task>>,
     ) -> Rc<Self> {
+        Self::create(Some(commit), (reads, snapshot_lsn), tasks)
+    }
+
+    /// It counts as committed once a batch has stored the marks that were due after its arrival.
+    pub fn for_marks() -> Rc<Self> {
+        Self::create(None, Default::default(), Vec::new())
+    }
+
+    fn create(
+        commit: Option<PendingCommit>,
+        (reads, snapshot_lsn): (ReadSet, Lsn),
+        tasks: Vec<Rc<Task>>,
+    ) -> Rc<Self> {
         Rc::new(Self {
-            commit: Cell::new(Some(commit)),
+            commit: Cell::new(commit),
             reads: RefCell::new(reads),
             snapshot_lsn,
             tasks,

@@ -34,6 +34,8 @@ pub struct DatabaseState {
     pub commit_queue: CommitQueue,
     /// The batches of commits that an executor has applied.
     pub executor_batch_count: Cell<u64>,
+    /// Those of them that had several parts.
+    pub split_batch_count: Cell<u64>,
     pub concurrency_control: Cell<ConcurrencyControl>,
     /// For each late read, an LSN at or before the snapshot of its transaction. The commits after it are
     /// kept until the session's next request, which brings that transaction.
@@ -74,6 +76,7 @@ impl DatabaseState {
             executors: Dispatcher::for_executors(&config),
             commit_queue: CommitQueue::default(),
             executor_batch_count: Cell::new(0),
+            split_batch_count: Cell::new(0),
             concurrency_control: Cell::new(config.concurrency_control),
             transit_snapshots: RefCell::default(),
             inherited_schema: Cell::default(),

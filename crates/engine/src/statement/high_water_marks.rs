@@ -14,6 +14,7 @@ use tenure_runtime::task::is_suspension_error;
 use tenure_sql::schema::Namespace;
 
 use super::scope::RequestContext;
+use crate::commit::try_queue_marks;
 use crate::connection::Connection;
 use crate::locks::LockWaiter;
 use crate::sequences::SequenceHighWaterMarks;
@@ -63,6 +64,9 @@ pub async fn log_exact_marks(shared: &DatabaseState) -> Result<(), SqlError> {
 
 /// Returns once every value that was taken or assigned before the call is in the log.
 pub async fn log_due_marks(context: &RequestContext<'_>) -> Result<(), SqlError> {
+    if try_queue_marks(context.shared, &context.task).await? {
+        return Ok(());
+    }
     let _mark_guard = context.acquire_mark_lock().await?;
     let list_marks = |_: &Connection| Ok(context.get_sequences().counters.list_due_marks());
     while context.get_sequences().counters.has_unlogged_value() {

@@ -144,9 +144,13 @@ impl Dispatcher {
 
     /// Returns the index of an idle worker, if the database may start a batch.
     pub fn find_batch_worker(&self) -> Option<usize> {
-        let is_suspended = (self.next_batch_at.get()).is_some_and(|time| time > Instant::now());
         (self.choose_worker())
-            .filter(|index| !is_suspended && self.workers[*index].load.count_parts() == 0)
+            .filter(|index| self.accepts_batches() && self.workers[*index].load.count_parts() == 0)
+    }
+
+    /// Returns false without a pool, and during [`Self::suspend_batches`].
+    pub fn accepts_batches(&self) -> bool {
+        !self.workers.is_empty() && (self.next_batch_at.get()).is_none_or(|it| it <= Instant::now())
     }
 
     /// Makes [`Self::find_batch_worker`] return `None` for `duration`.

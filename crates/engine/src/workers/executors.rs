@@ -9,6 +9,11 @@ use tenure_transaction::TreeId;
 
 use super::Dispatcher;
 
+pub(super) fn choose_executor_among(executor_count: usize, table: TreeId) -> usize {
+    // Root pages are evenly spaced, so their remainders would favor some executors.
+    (FxBuildHasher.hash_one(table) >> 32) as usize % executor_count
+}
+
 /// Counts statements in the queue of an executor, until it is dropped.
 pub struct QueuedStatements(&'static AtomicUsize, usize);
 
@@ -30,8 +35,7 @@ impl Dispatcher {
 
     /// Returns the executor whose caches probably have the plans and pages of `table`.
     pub fn choose_executor(&self, table: TreeId) -> usize {
-        // Root pages are evenly spaced, so their remainders would favor some executors.
-        (FxBuildHasher.hash_one(table) >> 32) as usize % self.count_executors()
+        choose_executor_among(self.count_executors(), table)
     }
 
     /// Returns how many statements of all databases wait or run on the executor at `index`.

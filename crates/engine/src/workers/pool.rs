@@ -38,8 +38,16 @@ pub struct ExecutorConfig {
     pub min_request_count: usize,
     /// Bounds how long a descheduled executor, or one that parses the schema, holds up all commits.
     pub reply_timeout: Duration,
-    /// After a job without a result, the next batches stay on the writer's thread for this long.
+    /// After a timeout, the next batches stay on the writer's thread for this long.
     pub backoff_time: Duration,
+    /// A batch of commits goes to one executor for each this many of its writes.
+    pub min_part_write_count: usize,
+    /// An executor also applies the trees of others that have not started on them. Otherwise each batch goes to all
+    /// executors, which gives a test several parts on one thread.
+    pub can_steal_trees: bool,
+    /// The writer's thread repeats each job, and panics if the results differ. That is far slower than no executors, and
+    /// is for tests and soak runs.
+    pub has_shadow_mode: bool,
 }
 
 impl ExecutorConfig {
@@ -55,6 +63,10 @@ impl ExecutorConfig {
             reply_timeout: Duration::from_millis(10),
             // Keeps timeouts under a tenth of the time.
             backoff_time: Duration::from_millis(100),
+            // Their apply takes several times as long as a thread needs to wake.
+            min_part_write_count: 24,
+            can_steal_trees: true,
+            has_shadow_mode: false,
         }
     }
 }

@@ -36,7 +36,7 @@ struct ManualExecutor {
 
 impl ManualExecutor {
     async fn create(configure: impl FnOnce(&mut ExecutorConfig)) -> Self {
-        let (mut executors, executor) = create_executor();
+        let (mut executors, mut threads) = create_executors(1);
         configure(&mut executors);
         let config = DatabaseConfig {
             executors: Some(executors),
@@ -48,7 +48,7 @@ impl ManualExecutor {
         Client::new(&fixture.database, 0).query(sql).await;
         Self {
             fixture,
-            jobs: Box::pin(executor.into_jobs()),
+            jobs: Box::pin(threads.remove(0).into_jobs()),
         }
     }
 
@@ -207,8 +207,10 @@ async fn freeze_waits_for_no_executor_and_the_transactions_move_with_their_reads
 
 #[tokio::test(start_paused = true)]
 async fn silent_executor_delays_one_batch_by_its_timeout() {
-    let mut executor =
-        ManualExecutor::create(|it| it.reply_timeout = Duration::from_millis(10)).await;
+    let mut executor = ManualExecutor::create(|it| {
+        (it.reply_timeout, it.backoff_time) = (Duration::from_millis(10), Duration::from_secs(1));
+    })
+    .await;
     let mut clients = executor.start_updates::<3>().await;
     assert_eq!(
         executor

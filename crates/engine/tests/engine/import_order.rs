@@ -16,6 +16,7 @@ const LAYERS: &[&str] = &[
     "transaction",
     "workers",
     "state",
+    "commit",
     "statement",
     "cursor",
     "ddl",

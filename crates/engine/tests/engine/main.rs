@@ -8,6 +8,7 @@ mod buffered_cursors;
 mod caching;
 mod column_numbers;
 mod commit_batches;
+mod commit_parts;
 mod commit_queue;
 mod committed_writes;
 mod common_table_collations;

@@ -29,7 +29,7 @@ impl Storage for NullStorage {
     }
 }
 
-fn create_store() -> Rc<PageStore> {
+pub(crate) fn create_store() -> Rc<PageStore> {
     static NODE_MEMORY: NodeMemory = NodeMemory::new(usize::MAX, usize::MAX);
     let cache = PageCache::new(Lsn::ZERO, 0, 64 << 20, &NODE_MEMORY);
     let store = Rc::new(PageStore::new(

@@ -63,6 +63,32 @@ impl Handle {
         Ok(())
     }
 
+    /// Like [`Self::apply_changes`], for some changes of one tree on an executor. That tracks no rows and fetches no pages.
+    pub fn apply_tree_changes(&self, changes: &[&RowWrite]) -> Result<(), SqlError> {
+        // SAFETY: the connection is open.
+        check_code(unsafe { ffi::tenure_begin_page_writes(self.get_raw()) })
+            .map_err(convert_code)?;
+        let (_cursor, mut stored) = self.open_write_cursor(changes[0].tree)?;
+        changes.iter().try_for_each(|change| {
+            record_work(CHANGE_COST + change.new_record.as_ref().map_or(0, |it| it.len()))?;
+            apply_change(&mut stored, change).map_err(convert_code)
+        })
+    }
+
+    /// Returns the table of which `tree` has the rows or an index.
+    pub fn find_tree_table(&self, tree: TreeId) -> Option<TreeId> {
+        (self.get_tree_hook().with_tree(tree, |it| it.schema.table)).ok()
+    }
+
+    /// Returns a hash of all entries of `tree`. Its conditions are those of [`Self::apply_changes`].
+    pub fn hash_entries(&self, tree: TreeId) -> Result<u64, SqlError> {
+        // SAFETY: the connection is open.
+        check_code(unsafe { ffi::tenure_begin_page_writes(self.get_raw()) })
+            .map_err(convert_code)?;
+        let (_cursor, mut stored) = self.open_write_cursor(tree)?;
+        stored.hash_entries().map_err(convert_code)
+    }
+
     /// Leaves SQLite's transaction open on the temp database. Runs on a coroutine.
     pub fn commit_main_database(&self) -> Result<(), SqlError> {
         // SAFETY: the connection is open.

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ffi::c_int;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 use std::{ptr, slice};
 
@@ -165,9 +166,24 @@ impl StoredTree {
         if self.schema.has_rowid_keys() || local_part.len() >= size as usize {
             return Ok(local_part.into());
         }
+        self.copy_record(size).map(Cow::from)
+    }
+
+    /// `size` is that of the current entry's record.
+    fn copy_record(&self, size: u32) -> CodeResult<Vec<u8>> {
         let mut record = vec![0; size as usize];
         check_code(unsafe { ffi::tenure_copy_stored_record(self.raw, size, record.as_mut_ptr()) })?;
-        Ok(record.into())
+        Ok(record)
+    }
+
+    pub fn hash_entries(&mut self) -> CodeResult<u64> {
+        let (mut hasher, mut has_entry) = (DefaultHasher::new(), self.rewind(Direction::Forward)?);
+        while has_entry {
+            let record = self.copy_record(self.read_entry()?.2)?;
+            (self.read_key()?, record).hash(&mut hasher);
+            has_entry = self.step(Direction::Forward)?;
+        }
+        Ok(hasher.finish())
     }
 
     /// Follows [`Self::seek_entry`], which returned `order`. The cursor must be a write cursor.

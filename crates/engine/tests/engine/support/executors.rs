@@ -1,4 +1,4 @@
-//! An executor on the test's own thread, which delays, reorders and drops its jobs by a seed.
+//! Executors on the test's own thread, which delay, reorder and drop their jobs by a seed.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
+use futures::stream::select_all;
 use futures::{FutureExt, StreamExt};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -13,6 +14,8 @@ use tenure_engine::{ExecutorConfig, Worker, WorkerPool};
 
 /// Makes every test use executors.
 const SEED_VARIABLE: &str = "TENURE_EXECUTOR_SEED";
+/// Also makes the writer repeat the jobs of those.
+const SHADOW_VARIABLE: &str = "TENURE_EXECUTOR_SHADOW";
 
 thread_local! {
     /// The seed of the next database's executor.
@@ -28,10 +31,12 @@ pub fn enable_executors() {
 
 pub(super) fn start_enabled_executor() -> Option<ExecutorConfig> {
     let seed = NEXT_SEED.replace(NEXT_SEED.get().map(|seed| seed + 1))?;
-    let (config, executor) = create_executor();
+    let (mut config, executors) = create_executors([3, 1, 2, 3][seed as usize % 4]);
+    config.can_steal_trees = seed % 4 == 3;
+    config.has_shadow_mode = std::env::var_os(SHADOW_VARIABLE).is_some();
     let mut random = SmallRng::seed_from_u64(seed);
     let run_job = move |job: LocalBoxFuture<'static, ()>| {
-        let (yield_count, is_dropped) = (random.random_range(0..12), random.random_ratio(1, 16));
+        let (yield_count, is_dropped) = (random.random_range(0..12), random.random_ratio(1, 24));
         async move {
             for _ in 0..yield_count {
                 tokio::task::yield_now().await;
@@ -41,21 +46,23 @@ pub(super) fn start_enabled_executor() -> Option<ExecutorConfig> {
             }
         }
     };
-    spawn_on_this_thread(executor.into_jobs().for_each_concurrent(None, run_job));
+    let jobs = select_all(executors.into_iter().map(|it| it.into_jobs().boxed_local()));
+    spawn_on_this_thread(jobs.for_each_concurrent(None, run_job));
     Some(config)
 }
 
-/// Every small commit and short autocommit write goes to the returned executor.
-pub fn create_executor() -> (ExecutorConfig, Worker) {
-    let (pool, mut executors) = WorkerPool::new(1);
+/// Every small commit and short autocommit write goes to the returned executors.
+pub fn create_executors(executor_count: usize) -> (ExecutorConfig, Vec<Worker>) {
+    let (pool, executors) = WorkerPool::new(executor_count);
     let config = ExecutorConfig {
         min_commit_count: 0,
         min_request_count: 0,
         reply_timeout: Duration::from_secs(30),
         backoff_time: Duration::ZERO,
+        min_part_write_count: 1,
         ..ExecutorConfig::new(Box::leak(Box::new(pool)))
     };
-    (config, executors.remove(0))
+    (config, executors)
 }
 
 /// Like `spawn_local`, on a runtime with one thread that has no `LocalSet`.

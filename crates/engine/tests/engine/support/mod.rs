@@ -13,7 +13,7 @@ pub use client::{
     BlockedSink, Client, CollectingSink, GatedSink, create_describe_step, create_execution,
     decode_rows, parse_steps,
 };
-pub use executors::{create_executor, enable_executors};
+pub use executors::{create_executors, enable_executors};
 pub use outcome::{assert_outcomes, assert_outcomes_equal};
 pub use router::{Router, copy_temp_objects, send_ahead};
 pub use schedule::run_schedule;

@@ -1,6 +1,6 @@
 //! Drives the [`CommitQueue`](crate::state::CommitQueue): validates a batch, has it applied, and publishes it.
 //!
-//! An executor applies a long batch, while this thread runs statements. That work is speculative. The batch takes
+//! Executors apply a long batch, while this thread runs statements. That work is speculative. The batch takes
 //! effect at one point on this thread, and only if each of its requests could still commit then. Anything unusual
 //! refuses a commit, which then takes the write lock by itself. `journal/decisions/engine/commit-queue.md` has the reasons.
 
@@ -8,19 +8,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tenure_pages::{RemoteCommit, Snapshot};
-use tenure_protocol::outcome::RecordOrigin;
+use tenure_pages::RemoteCommit;
 use tenure_protocol::{Revision, SessionId, SqlError};
 use tenure_transaction::{ReadSet, RowWrite};
 
-use super::commit_batch::{
-    CommitBatch, MAX_BATCH_BUFFER_SIZE, create_pending_commit, has_log_capacity,
-    is_batchable_transaction,
-};
+use super::batch::{CommitBatch, MAX_BATCH_BUFFER_SIZE, create_pending_commit, has_log_capacity};
+use super::shadow::check_remote_commit;
 use crate::locks::WriteGuard;
 use crate::sequences::SequenceHighWaterMarks;
 use crate::state::{CommitState, DatabaseState, QueuedCommit};
-use crate::statement::scope::TransactionScope;
 use crate::task::Task;
 use crate::transaction::Transaction;
 use crate::workers::ApplyInput;
@@ -47,7 +43,11 @@ pub fn is_queue_busy(shared: &DatabaseState) -> bool {
 
 /// Returns whether a batch of `commit_count` commits is worth the hop to an executor.
 pub fn is_backlog(shared: &DatabaseState, commit_count: usize) -> bool {
-    (shared.config.executors).is_some_and(|it| commit_count >= it.min_commit_count)
+    (shared.config.executors).is_some_and(|it| {
+        // Without a threshold for requests, the executors are always active.
+        commit_count >= it.min_commit_count
+            || it.min_request_count > 0 && shared.executors.is_active()
+    })
 }
 
 /// Returns once each of `commits` is committed or refused. Their sessions must keep their locks until then.
@@ -80,38 +80,22 @@ pub fn restore_reads(transaction: &mut Transaction, commit: &QueuedCommit) {
     }
 }
 
-/// Commits `changes` together with others, if it would otherwise wait for the write lock. Returns false if it
-/// has had no effect.
-pub async fn try_commit_in_queue(
-    scope: &mut TransactionScope<'_>,
-    changes: &Arc<Vec<RowWrite>>,
-) -> Result<bool, SqlError> {
-    let (shared, task) = (scope.context.shared, &scope.context.task);
-    scope.release_connection();
-    if !is_queue_open(shared)
-        || scope.connection.is_some()
-        || task.is_login_read_only
-        || !is_batchable_transaction(scope.transaction)
-    {
+/// Has the next batch store the due marks of sequences, since a wait for the write lock would refuse all queued
+/// commits. Returns false if the caller must store them.
+pub async fn try_queue_marks(shared: &DatabaseState, task: &Task) -> Result<bool, SqlError> {
+    // Any other holder may be the caller's transaction, or may wait for it.
+    let is_worthwhile = match shared.get_locks().write_lock.get_holder() {
+        Some(_) => is_queue_busy(shared),
+        None => is_backlog(shared, 0),
+    };
+    if !is_worthwhile || !is_queue_open(shared) {
         return Ok(false);
     }
-    let session = scope.context.session;
-    let commits = [queue_transaction(
-        shared,
-        task,
-        session,
-        scope.transaction,
-        changes.clone(),
-    )];
+    let commits = [QueuedCommit::for_marks()];
     task.progress.is_waiting_for_lock.set(true);
     let result = task.control.wait(wait_for_commits(shared, &commits)).await;
     task.progress.is_waiting_for_lock.set(false);
-    restore_reads(scope.transaction, &commits[0]);
-    // An interrupt can follow the commit.
-    match commits[0].get_state() {
-        CommitState::Committed => Ok(true),
-        _ => result.map(|()| false),
-    }
+    result.map(|()| commits[0].get_state() == CommitState::Committed)
 }
 
 async fn drive_queue(shared: Rc<DatabaseState>) {
@@ -135,12 +119,19 @@ async fn commit_batch(
     write_guard: &WriteGuard,
     commits: Vec<Rc<QueuedCommit>>,
 ) {
-    let (batch, members) = validate_commits(shared, write_guard, commits);
+    let (batch, mut members) = validate_commits(shared, write_guard, commits);
     if members.is_empty() {
         return;
     }
     let marks = batch.list_marks(shared);
-    let remote_commit = prepare_on_executor(shared, &batch, &marks).await;
+    let remote_commit = prepare_on_executors(shared, &batch, &marks).await;
+    if let Some(commit) = &remote_commit
+        && (shared.config.executors).is_some_and(|it| it.has_shadow_mode)
+    {
+        Box::pin(check_remote_commit(shared, (&batch, &marks), commit)).await;
+    }
+    // A request that waits only for the marks leaves without affecting the others.
+    members.retain(|it| !it.tasks.is_empty() || it.get_state() == CommitState::Running);
     // Empty records need no write lock.
     let base = shared.store.get_head();
     let is_running =
@@ -179,17 +170,16 @@ fn validate_commits(
         if batch.get_size() >= MAX_BATCH_SIZE {
             break;
         }
-        let commit = queued
-            .commit
-            .take()
-            .expect("a waiting commit has its writes");
+        let commit = queued.commit.take();
         if is_open
             && can_commit(&queued)
             && batch.are_reads_current(shared, &queued.reads.borrow(), queued.snapshot_lsn)
-            && batch.accepts_writes(shared, &commit)
+            && (commit.iter()).all(|commit| batch.accepts_writes(shared, commit))
         {
-            write_guard.add_running_commit(commit.sessions[0], commit.changes.clone());
-            batch.add_commit(commit);
+            if let Some(commit) = commit {
+                write_guard.add_running_commit(commit.sessions[0], commit.changes.clone());
+                batch.add_commit(commit);
+            }
             queued.set_state(CommitState::Running);
             members.push(queued);
         } else {
@@ -204,27 +194,28 @@ fn has_index_change(shared: &DatabaseState) -> bool {
     !shared.task_context.row_trackers.is_empty() || shared.store.index_pages.has_reserved_trunk()
 }
 
-async fn prepare_on_executor(
+async fn prepare_on_executors(
     shared: &DatabaseState,
     batch: &CommitBatch,
     marks: &SequenceHighWaterMarks,
 ) -> Option<RemoteCommit> {
-    if !is_backlog(shared, batch.count_commits()) || has_index_change(shared) {
+    if !is_backlog(shared, batch.count_commits())
+        || !shared.executors.accepts_batches()
+        || has_index_change(shared)
+    {
         return None;
     }
-    let index = shared.executors.find_batch_worker()?;
-    shared.store.share_pages()?;
     let input = ApplyInput {
+        pages: shared.store.share_pages()?,
+        version: shared.store.get_head(),
+        can_have_parts: shared.store.accepts_commit_parts(),
         changes: batch.list_changes(),
         sequence_values: marks.values.clone(),
         max_size_bytes: (shared.task_context.max_size_bytes.get())
             .filter(|_| !batch.only_deletes()),
     };
-    let (config, snapshot) = (&shared.config, Snapshot::open_at_head(&shared.store));
-    (shared
-        .executors
-        .prepare_commit(config, &shared.task_context, index, snapshot, input))
-    .await
+    let (config, context) = (&shared.config, &shared.task_context);
+    (shared.executors.prepare_commit(config, context, input)).await
 }
 
 fn publish_remote_commit(
@@ -232,10 +223,11 @@ fn publish_remote_commit(
     batch: &CommitBatch,
     commit: RemoteCommit,
 ) -> bool {
-    let origin = RecordOrigin::Commit(batch.list_sessions());
+    let (has_parts, origin) = (commit.part_count > 1, batch.get_record_origin());
     let is_published = shared.store.publish_remote_commit(commit, origin).is_ok();
     debug_assert!(is_published, "the head has changed under the write lock");
     (shared.executor_batch_count).update(|count| count + u64::from(is_published));
+    (shared.split_batch_count).update(|count| count + u64::from(is_published && has_parts));
     is_published
 }
 
