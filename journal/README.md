@@ -468,6 +468,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A lost candidate makes a database wait for its third acceptor (partly open)](bugs/log-and-election/candidate-lost-during-recovery.md)
 - [Controllers that had been cut off closed every session](bugs/log-and-election/cut-off-controllers-revoke-gateways.md)
 - [A reply without rows skipped the output gate](bugs/log-and-election/empty-reply-skips-gate.md)
+- [Controllers that were all far apart passed leadership on, and a wake was refused](bugs/log-and-election/far-controllers-pass-leadership.md)
 - [Waiters for a row of a large range were served out of order](bugs/log-and-election/former-holder-is-promoted.md)
 - [Three errors that a handoff caused](bugs/log-and-election/handoff-errors.md)
 - [A new successor could not renew past the next handoff's term](bugs/log-and-election/handoff-term-before-first-commit.md)

@@ -56,14 +56,23 @@ impl Leader {
         self.detector.record_probe(&target, result.clone());
     }
 
-    fn commit_changes(&mut self) {
+    pub fn commit_changes(&mut self) {
         self.detector.take_due_probes(&self.script.catalog);
         while let Some(command) = self.detector.plan_command(self.script.catalog.get_nodes()) {
             self.script.apply_command(command).unwrap();
         }
     }
 
+    /// The hosts of the two ends account for all of `elapsed`.
     pub fn answer_probe(&mut self, name: &str, elapsed: Duration) {
+        let round_trip = RoundTrip {
+            elapsed,
+            scheduling_delay: elapsed,
+        };
+        self.answer_probe_after(name, round_trip);
+    }
+
+    pub fn answer_probe_after(&mut self, name: &str, round_trip: RoundTrip) {
         let incarnation = self.get_incarnation(name);
         let links = self.abnormal_links.iter().filter(|link| link.0 == name);
         let response = ProbeResponse {
@@ -72,10 +81,6 @@ impl Leader {
                 .map(|&(_, peer, status)| (peer.into(), status))
                 .collect(),
             ..ProbeResponse::default()
-        };
-        let round_trip = RoundTrip {
-            elapsed,
-            scheduling_delay: elapsed,
         };
         self.record_probe(
             name,

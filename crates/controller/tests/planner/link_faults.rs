@@ -5,6 +5,7 @@ use std::time::Duration;
 use tenure_controller::catalog::{
     Command, DatabaseCommand, HandoffRequester, HandoffState, Health, LinkFault,
 };
+use tenure_node::links::RoundTrip;
 use tenure_protocol::SessionStatePolicy;
 use tenure_protocol::messages::compute_control::ComputeResponse;
 use tenure_protocol::messages::links::{LinkStatus, OBJECT_STORE_PEER};
@@ -14,6 +15,7 @@ use crate::script::{Script, list_names};
 
 const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
 const COMPUTE_NODES: [&str; 4] = ["small-1", "small-2", "large-1", "large-2"];
+const CONTROLLERS: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
 const CUT: LinkStatus = LinkStatus {
     silence: Duration::from_secs(2),
     slow_time: Duration::ZERO,
@@ -33,6 +35,31 @@ impl Leader {
         let mut leader = Self::new(Script::create_running());
         leader.run_rounds(20, true, &[]);
         leader
+    }
+
+    fn create_with_controllers() -> Self {
+        let mut script = Script::create_stopped();
+        for name in CONTROLLERS {
+            script.register_node(name);
+        }
+        Self::new(script)
+    }
+
+    /// Returns whether the leader would pass leadership on after a round in which `controllers` answer.
+    fn run_controller_round(&mut self, controllers: &[&str], round_trip: Duration) -> bool {
+        self.run_rounds(1, true, &[]);
+        for name in controllers {
+            let round_trip = RoundTrip {
+                elapsed: round_trip,
+                scheduling_delay: Duration::ZERO,
+            };
+            self.answer_probe_after(name, round_trip);
+        }
+        self.commit_changes();
+        (self
+            .detector
+            .poll_successor(self.script.catalog.get_nodes()))
+        .is_some()
     }
 
     fn report_links(&mut self, nodes: &[&'static str], peers: &[&'static str], status: LinkStatus) {
@@ -374,11 +401,7 @@ fn uploader_stays_while_it_can_call_one_controller() {
 fn leadership_does_not_pass_to_a_follower_whose_links_are_turning_as_slow() {
     const FOLLOWERS: [&str; 2] = ["controller-2", "controller-3"];
     for is_every_link_slow in [false, true] {
-        let mut script = Script::create_stopped();
-        for name in ["controller-1", "controller-2", "controller-3"] {
-            script.register_node(name);
-        }
-        let mut leader = Leader::new(script);
+        let mut leader = Leader::create_with_controllers();
         let first_sample = LinkStatus {
             slow_time: Duration::from_millis(100),
             ..SLOW
@@ -404,4 +427,43 @@ fn leadership_does_not_pass_to_a_follower_whose_links_are_turning_as_slow() {
             .poll_successor(leader.script.catalog.get_nodes());
         assert_eq!(successor.is_none(), is_every_link_slow);
     }
+}
+
+#[test]
+fn leadership_passes_to_a_follower_that_was_down_only_once_its_links_can_have_been_reported() {
+    let mut leader = Leader::create_with_controllers();
+    while leader.get_health("controller-2") == Health::Up {
+        assert!(!leader.run_controller_round(&CONTROLLERS[..1], Duration::ZERO));
+    }
+    let slow_links = CONTROLLERS[1..]
+        .iter()
+        .map(|it| (*it, CONTROLLERS[0], SLOW));
+    leader.abnormal_links.extend(slow_links);
+    let round_count = (1..100).find(|_| leader.run_controller_round(&CONTROLLERS, Duration::ZERO));
+    assert_eq!(round_count, Some(51));
+}
+
+#[test]
+fn leader_with_one_fast_link_stays_however_it_reaches_itself() {
+    let mut leader = Leader::create_with_controllers();
+    for _ in 0..50 {
+        leader.run_rounds(1, true, &[]);
+        leader.answer_probe("controller-2", Duration::ZERO);
+        let slow_controllers = ["controller-1", "controller-3"];
+        assert!(!leader.run_controller_round(&slow_controllers, Duration::from_millis(100)));
+    }
+    assert_eq!(leader.list_notices("controller-1").len(), 2);
+}
+
+#[test]
+fn controller_that_answers_each_probe_late_stays_up_until_it_misses_one() {
+    const ROUND_TRIP: Duration = Duration::from_millis(1100);
+    let mut leader = Leader::create_with_controllers();
+    for _ in 0..3 {
+        leader.run_controller_round(&CONTROLLERS, ROUND_TRIP);
+        leader.run_rounds(13, true, &[]);
+        assert_eq!(leader.get_health("controller-2"), Health::Up);
+    }
+    leader.run_rounds(10, true, &[]);
+    assert_eq!(leader.get_health("controller-2"), Health::Down);
 }

@@ -15,6 +15,8 @@ pub struct LeaderSearch<'a> {
     path: NetworkPath,
     advised_path: Option<NetworkPath>,
     unreachable_addresses: Vec<SmolStr>,
+    /// Since `unreachable_addresses` was last cleared.
+    relay_failure_count: usize,
 }
 
 impl<'a> LeaderSearch<'a> {
@@ -28,6 +30,7 @@ impl<'a> LeaderSearch<'a> {
             path,
             advised_path: None,
             unreachable_addresses: Vec::new(),
+            relay_failure_count: 0,
         }
     }
 
@@ -41,7 +44,14 @@ impl<'a> LeaderSearch<'a> {
 
     /// The attempt got no answer.
     pub fn record_failure(&mut self) {
-        if self.path.relay.is_none() && !self.unreachable_addresses.contains(&self.path.address) {
+        if self.path.relay.is_some() {
+            self.relay_failure_count += 1;
+            // No relay works either, and the direct path may have failed only once.
+            if self.relay_failure_count + 1 >= self.addresses.len() {
+                self.relay_failure_count = 0;
+                self.unreachable_addresses.clear();
+            }
+        } else if !self.unreachable_addresses.contains(&self.path.address) {
             self.unreachable_addresses.push(self.path.address.clone());
         }
         self.choose_next_address();
@@ -68,6 +78,22 @@ impl<'a> LeaderSearch<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn direct_path_is_tried_again_after_every_relay_has_failed() {
+        let addresses = ["a", "b", "c"].map(SmolStr::from);
+        let mut search = LeaderSearch::new(&addresses, None);
+        search.record_failure();
+        let is_found = (0..7).any(|_| {
+            let NetworkPath { address, relay } = search.choose_path(None);
+            match relay {
+                Some(_) => search.record_failure(),
+                None => search.record_redirect(Some("a".into())),
+            }
+            relay.is_none() && address == "a"
+        });
+        assert!(is_found);
+    }
 
     /// Every controller names `a` as the leader. A link is two letters, and the caller is `x`.
     #[test]

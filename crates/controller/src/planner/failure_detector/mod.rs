@@ -362,12 +362,17 @@ impl FailureDetector {
             // A fault of all links reaches the leader's verdicts first, so the others count at their first sign.
             let is_followers_link = ![id, peer].contains(&&self.leader.id);
             let seen = self.observations.get(id).filter(|_| is_followers_link);
+            if seen.is_some_and(|it| !it.remaining_report_delay.is_zero()) {
+                return Some(LinkFault::Cut);
+            }
             let report = seen.and_then(|seen| seen.reports.iter().find(|(other, _)| other == peer));
             let delay = report.map(|(_, it)| it.status.round_trip.max(it.status.silence));
             fault.max(delay.and_then(grade_round_trip))
         };
         let grade_quorum = |id: &NodeId| {
             grade_majority(controllers().map(|peer| match peer.is_up() {
+                // The leader probes itself too, but Raft does not use that link.
+                true if peer.get_id() == id => None,
                 true => grade_link(id, peer.get_id()).max(grade_link(peer.get_id(), id)),
                 false => Some(LinkFault::Cut),
             }))

@@ -20,6 +20,8 @@ pub(super) const MIN_DOWN_AFTER: Duration = Duration::from_millis(600);
 const PEAK_DECAY_DIVISOR: u32 = 256;
 /// A peer that has been silent for longer is no evidence against a node that it ignores too.
 pub(super) const MAX_RESPONSIVE_SILENCE: Duration = Duration::from_millis(500);
+/// Nodes neither ping a peer that is down nor report for it. So a link's fault can take this long to show again.
+const LINK_REPORT_DELAY: Duration = Duration::from_secs(5);
 const REVOKE_SILENT_GATEWAY_AFTER: Duration = Duration::from_secs(60);
 const REVOKE_DEAD_GATEWAY_AFTER: Duration = Duration::from_secs(1);
 
@@ -42,6 +44,8 @@ pub(super) struct Observation {
     pub reports: Vec<(NodeId, Report)>,
     /// Whether `incarnation` answered the most recent conclusive probe.
     pub is_alive: Option<bool>,
+    /// For how much longer the absence of a report on one of its links proves nothing.
+    pub remaining_report_delay: Duration,
     peak_round_trip: Duration,
     /// Whether the catalog had the node as expired at the start of this round.
     was_expired: bool,
@@ -73,6 +77,10 @@ impl Observation {
             self.silence = self.silence.min(MIN_DOWN_AFTER);
         }
         self.was_expired = health == Health::Expired;
+        self.remaining_report_delay = match health {
+            Health::Up => self.remaining_report_delay.saturating_sub(PROBE_INTERVAL),
+            Health::Down | Health::Expired => LINK_REPORT_DELAY,
+        };
         if self.silence.is_zero() {
             self.peak_round_trip -= self.peak_round_trip / PEAK_DECAY_DIVISOR;
         }
@@ -137,6 +145,11 @@ impl Observation {
             Role::Gateway => (DOWN_AFTER, REVOKE_SILENT_GATEWAY_AFTER),
             Role::Compute => (
                 DOWN_AFTER.min(self.peak_round_trip * PEAK_ROUND_TRIP_FACTOR),
+                replace_after,
+            ),
+            // No client waits for this verdict, and one probe is in flight at a time.
+            Role::Controller => (
+                DOWN_AFTER + self.paths.get_direct_status().round_trip,
                 replace_after,
             ),
             _ => (DOWN_AFTER, replace_after),
