@@ -399,6 +399,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The request that restarts the idle timeout ignored interrupts](bugs/gateway/idle-request-ignores-interrupts.md)
 - [An active transaction got the idle timeout](bugs/gateway/idle-timeout-of-active-client.md)
 - [A pooler's next client got the previous one's temp table and lock](bugs/gateway/interrupted-discard.md)
+- [An overloaded gateway refused logins after 20 s](bugs/gateway/late-refusal-in-overload.md)
 - [A failed replacement left sessions without their leases](bugs/gateway/lease-after-failed-replacement.md)
 - [A confirmed `LISTEN` was forgotten](bugs/gateway/listen-in-partial-result.md)
 - [`db migrate` repeated a permanent error for 30 s](bugs/gateway/migration-retries-any-error.md)

@@ -55,7 +55,7 @@ impl GatewayLinks {
         while let Ok((id, message)) = receiver.receive().await {
             if let Some(writer) = directory.get_writer(id) {
                 if let GatewayMessage::Session(session, SessionCommand::CheckProgress(_)) = &message
-                    && writer.is_waiting_for_first_pages(*session)
+                    && writer.is_delayed_by_start(*session)
                 {
                     continue;
                 }

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::{Action, Timestamp, Writer};
@@ -24,6 +25,8 @@ const STARTING_EXECUTION_COUNT: u8 = 3;
 const MAX_STARTING_FETCH_COUNT: u64 = 64;
 /// So is one that has received more pages than this, as a scan does in a few fetches.
 const MAX_STARTING_PAGE_COUNT: usize = 256;
+/// A writer that has used less has run no request that is long by its computation.
+const MAX_STARTING_CPU_TIME: Duration = Duration::from_millis(250);
 
 pub struct WriterHandle {
     pub id: WriterId,
@@ -104,12 +107,17 @@ impl WriterHandle {
         self.fetched_page_count.update(|count| count + page_count);
     }
 
-    /// Returns whether the first pages of a cold writer are probably what delays the request of `session`.
-    pub fn is_waiting_for_first_pages(&self, session: SessionId) -> bool {
-        Rc::strong_count(&self.fetch_token) > 1
-            && self.fetch_count.get() <= MAX_STARTING_FETCH_COUNT
+    /// Returns whether the request of `session` probably only waits for a cold writer's first pages, or for
+    /// the CPU time to open its first connection.
+    pub fn is_delayed_by_start(&self, session: SessionId) -> bool {
+        let is_fetching = Rc::strong_count(&self.fetch_token) > 1;
+        let is_starting = |engine: Database| {
+            (is_fetching || engine.get_statistics().cpu_time <= MAX_STARTING_CPU_TIME)
+                && !engine.is_slow_without_misses(session)
+        };
+        self.fetch_count.get() <= MAX_STARTING_FETCH_COUNT
             && self.fetched_page_count.get() <= MAX_STARTING_PAGE_COUNT
-            && (self.get_engine()).is_none_or(|it| !it.is_slow_without_misses(session))
+            && self.get_engine().is_none_or(is_starting)
     }
 
     /// Ends a batch of events. The next event queues another turn.

@@ -13,7 +13,7 @@ use tenure_protocol::{SessionId, SqlError, SqlState};
 use super::Router;
 use super::commands::{Session, Stage};
 
-/// The hold after a login that has ended at its deadline.
+/// The hold after a login or a description that has ended at its deadline.
 const MIN_HOLD_TIME: Duration = Duration::from_millis(200);
 /// The writer is asked this long before the longest hold would end, and may answer until this long after.
 const CHECK_MARGIN: Duration = Duration::from_millis(500);
@@ -35,12 +35,13 @@ impl Session {
             return;
         };
         let has_executed = (command.get_steps().iter()).any(|it| matches!(it, Step::Execute(_)));
-        let hold_budget = (first_answer.hold_budget + command.since).checked_sub(now);
-        self.first_answer = (hold_budget.filter(|_| !has_executed && self.transaction.is_none()))
-            .map(|hold_budget| FirstAnswer {
-                hold_budget,
-                checked_at: None,
-            });
+        let is_continued = !has_executed && self.transaction.is_none();
+        self.first_answer = is_continued.then(|| FirstAnswer {
+            hold_budget: (first_answer.hold_budget + command.since)
+                .saturating_sub(now)
+                .max(MIN_HOLD_TIME),
+            checked_at: None,
+        });
     }
 }
 

@@ -9,6 +9,7 @@ mod control;
 mod export;
 mod handle;
 mod link;
+mod loop_lag;
 mod statistics;
 
 use std::cell::{Cell, RefCell};
@@ -30,12 +31,14 @@ use tenure_protocol::messages::session::GatewayMessage;
 use tenure_protocol::{DatabaseId, Revision, SessionId, SqlError, Term, WriterId};
 use tenure_rpc::Endpoint;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::task::coop::{consume_budget, unconstrained};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::handle::SessionEntry;
 pub(crate) use self::handle::{HandleImage, SessionHandle};
 use self::link::Link;
+use self::loop_lag::LoopLag;
 use crate::http;
 use crate::limits::ConnectionSlot;
 use crate::listeners::ClientProtocol;
@@ -46,6 +49,8 @@ use crate::startup::{self, StartupConfig};
 
 /// Leaves time to pass over one unresponsive controller.
 const LOOKUP_TIMEOUT: Duration = ATTEMPT_TIMEOUT.saturating_mul(2);
+/// Timeouts that are this late no longer yield to other tasks.
+const MAX_TIMEOUT_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) enum ShardCommand {
     Serve {
@@ -79,6 +84,7 @@ pub(crate) struct Shard {
     pub controller: ControllerClient,
     /// The number of [`GatewayRequest::RevokeSessions`] that it has answered.
     pub revocation_count: Cell<u64>,
+    pub loop_lag: LoopLag,
     incarnation: watch::Sender<Option<Revision>>,
     /// Becomes `incarnation` once the previous one's sessions have ended.
     next_incarnation: Cell<Option<Revision>>,
@@ -124,6 +130,7 @@ pub(crate) async fn run_shard(
         controller: node.create_controller_client(),
         node,
         revocation_count: Cell::new(0),
+        loop_lag: LoopLag::default(),
         incarnation: watch::Sender::default(),
         next_incarnation: Cell::new(None),
         started_at: Instant::now(),
@@ -136,7 +143,10 @@ pub(crate) async fn run_shard(
         relays: RefCell::default(),
     });
     spawn_local(shard.clone().run_timeouts());
-    while let Some(command) = commands.recv().await {
+    let sampled_shard = shard.clone();
+    spawn_local(async move { sampled_shard.loop_lag.take_samples().await });
+    // A connection's time in this queue counts toward no timeout, so each poll empties it.
+    while let Some(command) = unconstrained(commands.recv()).await {
         match command {
             ShardCommand::Serve {
                 protocol,
@@ -262,7 +272,10 @@ impl Shard {
             match earliest {
                 Some((deadline, database)) if deadline <= self.started_at.elapsed() => {
                     self.update_router(database, Router::handle_timeout);
-                    tokio::task::coop::consume_budget().await;
+                    // In an overload, one yield takes longer than thousands of timeouts do.
+                    if self.started_at.elapsed() < deadline + MAX_TIMEOUT_DELAY {
+                        consume_budget().await;
+                    }
                 }
                 Some((deadline, _)) => {
                     let advanced = self.deadline_advanced.notified();

@@ -22,13 +22,21 @@ use crate::wire::{Client, Interrupt, Outcome};
 
 /// What is left for the gateway's side, however long the client has taken.
 const MIN_ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
+/// With [`HOLD_TIMEOUT`], this leaves time to refuse both the description and the execution of a first statement.
+const FIRST_ANSWER_MARGIN: Duration = Duration::from_millis(500);
+/// From its connection to its first answer, a client waits this often for the shard's thread while no timeout
+/// runs: before the login begins, between requests, and after a timeout has expired.
+const UNTIMED_WAIT_COUNT: u32 = 10;
+const MAX_UNTIMED_DURATION: Duration = Duration::from_secs(8);
 
 pub(crate) struct LoginAttempt<'a> {
     shard: &'a Rc<Shard>,
     config: &'a StartupConfig,
     startup: &'a StartupRequest,
     address: SocketAddr,
-    deadline: Instant,
+    started_at: Instant,
+    /// The deadline is no earlier, however overloaded the shard is.
+    min_deadline: Instant,
     counted: CountedSession,
 }
 
@@ -49,9 +57,14 @@ impl<'a> LoginAttempt<'a> {
             config,
             startup,
             address,
-            deadline: now + HOLD_TIMEOUT,
+            started_at: now,
+            min_deadline: now,
             counted,
         })
+    }
+
+    fn get_deadline(&self) -> Instant {
+        compute_deadline(self.shard, self.started_at).max(self.min_deadline)
     }
 
     pub async fn fetch_credentials(&self) -> Outcome<Option<Credentials>> {
@@ -59,7 +72,7 @@ impl<'a> LoginAttempt<'a> {
             self.shard,
             &self.startup.database,
             &self.startup.user,
-            self.deadline,
+            self.get_deadline(),
         )
         .await
     }
@@ -87,7 +100,7 @@ impl<'a> LoginAttempt<'a> {
             return proof;
         }
         let verifier = proof?.verifier;
-        self.deadline = self.deadline.max(Instant::now() + MIN_ADMISSION_TIMEOUT);
+        self.min_deadline = Instant::now() + MIN_ADMISSION_TIMEOUT;
         (self.fetch_credentials().await?)
             .filter(|credentials| credentials.verifier == verifier)
             .ok_or_else(|| create_password_error(self.startup))
@@ -100,11 +113,15 @@ impl<'a> LoginAttempt<'a> {
         credentials: Credentials,
         sequence: u64,
     ) -> Outcome<(SessionHandle, Parameters)> {
+        let lease_timeout = self
+            .get_deadline()
+            .saturating_duration_since(Instant::now());
         let Self {
             shard,
             startup,
             address,
-            deadline,
+            started_at,
+            min_deadline,
             counted,
             ..
         } = self;
@@ -118,7 +135,6 @@ impl<'a> LoginAttempt<'a> {
         }
         let parameters = Parameters::new(&startup.user, &startup.settings, &client.slot.limits)?;
 
-        let lease_timeout = deadline.saturating_duration_since(Instant::now());
         let handle = SessionHandle::open(
             shard,
             credentials,
@@ -144,9 +160,17 @@ impl<'a> LoginAttempt<'a> {
                 return Err(create_refusal("the writer did not grant a lease"));
             }
         }
+        let deadline = compute_deadline(shard, started_at).max(min_deadline);
         handle.limit_first_answer(deadline.saturating_duration_since(Instant::now()));
         Ok((handle, parameters))
     }
+}
+
+/// Returns when a login that began at `started_at` must be refused, for its client to hear that within 15 s.
+fn compute_deadline(shard: &Shard, started_at: Instant) -> Instant {
+    let untimed_duration =
+        (shard.loop_lag.get_lag() * UNTIMED_WAIT_COUNT).min(MAX_UNTIMED_DURATION);
+    started_at + (HOLD_TIMEOUT - FIRST_ANSWER_MARGIN - untimed_duration)
 }
 
 /// Returns `None` if there is no such database or login. A session that opens before the caller's next

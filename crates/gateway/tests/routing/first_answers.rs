@@ -63,3 +63,17 @@ fn description_uses_up_the_time_and_an_executed_statement_ends_the_limit() {
     script.submit_query(1, "SELECT 1");
     assert_eq!(script.advance_ms(60_000), "lookup past 1");
 }
+
+#[test]
+fn description_that_has_used_up_the_time_does_not_end_the_limit() {
+    let mut script = create_slow_login();
+    script.submit_step(1, Step::describe("SELECT 1".into(), Vec::new()), false);
+    assert_eq!(
+        script.advance_ms(2500),
+        "lookup past 1, w1 checkprogress s1"
+    );
+    script.send_reply(1, 1);
+    script.submit_query(1, "SELECT 1");
+    assert_eq!(script.advance_ms(699), "w1 checkprogress s1");
+    assert_eq!(script.advance_ms(1), "s1 57P03, w1 expecttransaction s1");
+}
