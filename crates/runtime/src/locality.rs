@@ -19,14 +19,14 @@ pub fn prefetch_value<T>(value: &T) {
 
 #[cfg(target_arch = "x86_64")]
 #[inline]
-fn prefetch_line(address: *const i8) {
+pub(crate) fn prefetch_line(address: *const i8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: Every x86-64 processor has the instruction, and it faults at no address.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn prefetch_line(_address: *const i8) {}
+pub(crate) fn prefetch_line(_address: *const i8) {}
 
 /// Like `Box::pin(create_future())`, which copies the whole future from the stack although it is mostly uninitialized.
 #[inline]
