@@ -23,6 +23,7 @@ pub mod routing;
 mod server;
 mod session;
 mod shard;
+mod shards;
 mod startup;
 mod tls;
 mod wire;

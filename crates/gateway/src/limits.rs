@@ -55,6 +55,7 @@ impl Limits {
             is_admitted: previous_count < self.max_connection_count,
             is_counted: true,
             has_database: false,
+            shard_token: None,
         };
         (previous_count < self.max_connection_count + self.max_refused_count).then_some(slot)
     }
@@ -67,6 +68,7 @@ impl Limits {
             is_admitted: true,
             is_counted: true,
             has_database: false,
+            shard_token: None,
         }
     }
 
@@ -138,6 +140,8 @@ pub(crate) struct ConnectionSlot {
     is_admitted: bool,
     is_counted: bool,
     has_database: bool,
+    /// Counts the connection for its shard.
+    pub shard_token: Option<Arc<()>>,
 }
 
 impl ConnectionSlot {
@@ -148,6 +152,7 @@ impl ConnectionSlot {
             is_admitted: self.is_admitted,
             is_counted: false,
             has_database: false,
+            shard_token: None,
         }
     }
 

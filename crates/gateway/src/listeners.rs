@@ -117,7 +117,8 @@ async fn accept_clients(
 ) -> Infallible {
     loop {
         let count = process.accepted_count.load(Relaxed) + 1;
-        let Ok(shard) = process.shards.select(count).reserve().await else {
+        let shard = process.shards.select_shard(count);
+        let Ok(permit) = shard.queue.reserve().await else {
             // `Shards::wait_for_exit` ends the process.
             return std::future::pending().await;
         };
@@ -131,12 +132,13 @@ async fn accept_clients(
         });
         match accepted {
             Ok((socket, address)) => {
-                let Some(slot) = process.config.limits.open_connection() else {
+                let Some(mut slot) = process.config.limits.open_connection() else {
                     continue;
                 };
                 process.accepted_count.store(count, Relaxed);
                 let sequence = u64::from(process.generation) * SEQUENCES_PER_GENERATION + count;
-                shard.send(ShardCommand::Serve {
+                slot.shard_token = Some(shard.connection_token.clone());
+                permit.send(ShardCommand::Serve {
                     protocol,
                     socket,
                     slot,

@@ -5,7 +5,7 @@ use std::io;
 use tenure_node::{MemoryOptions, NodeError, NodeOptions, TlsError, TlsOptions};
 
 use crate::ReplacementError;
-use crate::process::MAX_SHARD_COUNT;
+use crate::shards::{MAX_SHARD_COUNT, compute_default_shard_count};
 
 pub(crate) const SQL_LISTEN_FLAG: &str = "--sql-listen";
 pub(crate) const HTTP_LISTEN_FLAG: &str = "--http-listen";
@@ -23,8 +23,9 @@ pub struct Options {
     /// The address to listen on for `POST /sql` [default: none]
     #[arg(long, value_name = "HOST:PORT")]
     pub http_listen: Option<String>,
-    /// The number of threads that serve sessions
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_SHARD_COUNT)))]
+    /// The most threads that serve sessions. The default is one for each core, at least 2 and at most 16
+    #[arg(long, env = "TENURE_GATEWAY_THREADS", default_value_t = compute_default_shard_count())]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_SHARD_COUNT)))]
     pub threads: u16,
     /// The most client connections. The limit on open files can lower it
     #[arg(long, value_name = "N", default_value_t = 100_000)]

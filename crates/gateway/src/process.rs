@@ -23,12 +23,12 @@ use crate::replacement::main_process::MainProcessLink;
 use crate::replacement::predecessor::ResultSender;
 use crate::replacement::{Channel, ReplacementError, Request, Responder, Response};
 use crate::shard::{self, ShardCommand};
+use crate::shards::{MAX_SHARD_COUNT, Shards};
 use crate::startup::StartupConfig;
 use crate::startup::throttle::LoginThrottle;
 use crate::tls::Tls;
 use crate::{Error, Options};
 
-pub(crate) const MAX_SHARD_COUNT: u16 = 1024;
 const QUEUE_LENGTH: usize = 1024;
 
 /// What a successor inherits before any session.
@@ -154,7 +154,7 @@ impl Process {
         };
         let shards: Result<_, _> = (0..options.threads).map(start_shard).collect();
         let process = Self {
-            shards: Shards(shards?),
+            shards: Shards::new(shards?),
             node,
             sockets,
             config,
@@ -260,7 +260,7 @@ impl Process {
             }
         }
         let shared_request = Arc::new(request.clone());
-        for shard in &self.shards.0 {
+        for shard in self.shards.iter_queues() {
             let (sender, response) = oneshot::channel();
             let _ = (shard.send(ShardCommand::Control(shared_request.clone(), sender))).await;
             merged = merge_responses(merged, response.await.ok()?);
@@ -313,31 +313,5 @@ fn merge_responses(first: GatewayResponse, second: GatewayResponse) -> GatewayRe
         }
         (first, GatewayResponse::UnknownSession) => first,
         (_, second) => second,
-    }
-}
-
-/// Dropping it ends the shards, once they relay no connection.
-pub(crate) struct Shards(Vec<mpsc::Sender<ShardCommand>>);
-
-impl Shards {
-    pub fn get_count(&self) -> u16 {
-        self.0.len() as u16
-    }
-
-    /// Takes the shards in turn for consecutive values of `sequence`.
-    pub fn select(&self, sequence: u64) -> &mpsc::Sender<ShardCommand> {
-        &self.0[(sequence % self.0.len() as u64) as usize]
-    }
-
-    pub async fn broadcast(&self, create_command: impl Fn() -> ShardCommand) {
-        for shard in &self.0 {
-            // `wait_for_exit` reports a shard that has ended.
-            let _ = shard.send(create_command()).await;
-        }
-    }
-
-    pub async fn wait_for_exit(&self) {
-        let exits = self.0.iter().map(|shard| Box::pin(shard.closed()));
-        futures::future::select_all(exits).await;
     }
 }

@@ -131,14 +131,16 @@ async fn answer_calls(process: &Arc<Process>, mut calls: IncomingCalls) -> bool 
             }
             (Request::AdoptSession(image), Some(socket)) => {
                 adopted_count += 1;
-                let slot = process.config.limits.adopt_connection();
+                let shard = shards.select_shard(adopted_count);
+                let mut slot = process.config.limits.adopt_connection();
+                slot.shard_token = Some(shard.connection_token.clone());
                 let command = ShardCommand::Adopt {
                     image,
                     socket,
                     slot,
                     responder,
                 };
-                let _ = shards.select(adopted_count).send(command).await;
+                let _ = shard.queue.send(command).await;
                 continue;
             }
             (Request::ReportSessionCount(count), _) => {
