@@ -106,17 +106,26 @@ impl Gate {
     fn hold_unless_safe(&mut self, reply: HeldReply) -> Option<HeldReply> {
         let Condition { lsn, round } = reply.condition;
         if round > self.progress.round {
-            let replies = &mut self.unconfirmed_replies;
-            replies.insert(
-                replies.partition_point(|it| it.condition.round <= round),
-                reply,
-            );
+            insert_sorted(&mut self.unconfirmed_replies, reply, |it| it.round);
         } else if lsn > self.progress.lsn {
-            let replies = &mut self.uncommitted_replies;
-            replies.insert(replies.partition_point(|it| it.condition.lsn <= lsn), reply);
+            insert_sorted(&mut self.uncommitted_replies, reply, |it| it.lsn);
         } else {
             return Some(reply);
         }
         None
+    }
+}
+
+/// Inserts `reply` after those with the same or a lower key, which usually are all.
+fn insert_sorted<K: Ord>(
+    replies: &mut VecDeque<HeldReply>,
+    reply: HeldReply,
+    get_key: impl Fn(Condition) -> K,
+) {
+    let key = get_key(reply.condition);
+    let is_earlier = |other: &HeldReply| get_key(other.condition) <= key;
+    match replies.back().is_none_or(is_earlier) {
+        true => replies.push_back(reply),
+        false => replies.insert(replies.partition_point(is_earlier), reply),
     }
 }

@@ -198,7 +198,7 @@ impl Sessions {
 
     pub fn remove(&mut self, id: SessionId, now: Timestamp) -> Option<Session> {
         let session = self.table.remove(&id)?;
-        self.lock_timers.stop_timer(id);
+        self.lock_timers.remove_timer(id);
         // The controller's answer says nothing about a lease that the session acquires later.
         if let Verification::Requested(sessions) = &mut self.verification {
             sessions.remove(&id);
