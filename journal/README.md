@@ -52,7 +52,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [How many short reads go to a worker](decisions/engine/worker-batch-length.md)
 - [Reads on worker threads](decisions/engine/worker-threads.md)
 - [Writes that miss the cache](decisions/engine/write-misses.md)
-- [A second thread writes a busy shard's sockets](decisions/engine/write-thread.md)
+- [A second thread writes a busy shard's sockets](decisions/engine/link-thread.md)
 - [The writer's cache misses](decisions/engine/writer-cache-misses.md)
 - [The writer's CPU with write buffers](decisions/engine/writer-cpu.md)
 

@@ -21,7 +21,7 @@ In the delayed run the load also fell seconds behind without a handoff, so a slo
 
 The last column is a build whose two thresholds are out of reach.
 
-| Peak | Defaults | No executors | Also no [divided turns](../decisions/transactions/divided-turns.md) or [write thread](../decisions/engine/write-thread.md) |
+| Peak | Defaults | No executors | Also no [divided turns](../decisions/transactions/divided-turns.md) or [write thread](../decisions/engine/link-thread.md) |
 | --- | --- | --- | --- |
 | Zipf 0.5 on `large` | 6,606 / 6,324 / 5,166 | 5,696 / 6,350 / 5,234 | 5,494 / 6,213 / 5,308 |
 | Zipf 1 | 4,410 / 4,467 / 3,563 | 4,257 / 4,212 / 3,742 | 4,065 / 4,004 / 3,610 |

@@ -10,7 +10,7 @@ use tenure_protocol::WriterId;
 use tenure_protocol::messages::session::{
     GatewayMessage, SessionCommand, SessionService, WriterMessage,
 };
-use tenure_rpc::{FairSender, Incoming};
+use tenure_rpc::{Incoming, OffloadReceiver, OffloadSender};
 
 use crate::writer_handle::WriterDirectory;
 
@@ -18,7 +18,7 @@ use crate::writer_handle::WriterDirectory;
 /// while the rest of it executes.
 const MAX_MESSAGES_PER_TURN: u32 = 64;
 
-type LinkSender = FairSender<(WriterId, WriterMessage), WriterId>;
+type LinkSender = OffloadSender<(WriterId, WriterMessage), WriterId>;
 
 #[derive(Default)]
 pub struct GatewayLinks {
@@ -42,15 +42,16 @@ impl GatewayLinks {
         self.link_count.update(|count| count + 1);
         let link = LinkId(self.link_count.get());
         let caller = incoming.get_caller();
-        let Ok((sender, mut receiver)) = incoming.accept_stream::<SessionService>().await else {
+        let Ok((sender, receiver)) = incoming.accept_stream::<SessionService>().await else {
             return;
         };
         let _closer =
             links.close_when_cut_off(sender.clone(), move |peer| caller == (&peer.id).into());
         self.senders
             .borrow_mut()
-            .insert(link, FairSender::new(sender));
+            .insert(link, OffloadSender::new(sender));
 
+        let mut receiver = OffloadReceiver::new(receiver);
         let mut message_count = 0u32;
         while let Ok((id, message)) = receiver.receive().await {
             if let Some(writer) = directory.get_writer(id) {

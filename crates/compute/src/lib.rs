@@ -33,6 +33,7 @@ mod handoff;
 mod hosted_writer;
 mod lending;
 mod load;
+mod offload;
 mod pacer;
 mod page_client;
 mod prefetch;
@@ -62,6 +63,7 @@ use tokio::sync::mpsc;
 
 pub use tenure_node::NodeError as Error;
 
+pub use crate::offload::OffloadMode;
 use crate::size::Resources;
 use crate::spill_options::SpillOptions;
 use crate::watchdog::{CHECK_INTERVAL, Heartbeat};
@@ -109,6 +111,9 @@ pub struct Options {
     )]
     #[arg(value_parser = clap::value_parser!(u64).range(..=5000))]
     pub wakeup_interval_us: u64,
+    /// When a writers' thread leaves its network I/O to a second one [default: auto on a medium or large node with 4 cores, otherwise never]
+    #[arg(long, env = "TENURE_LINK_THREAD", value_name = "WHEN", hide = true)]
+    pub link_thread: Option<OffloadMode>,
     #[command(flatten)]
     pub memory: MemoryOptions,
     #[command(flatten)]
@@ -122,6 +127,7 @@ pub fn run(options: Options) -> Result<(), Error> {
         .threads
         .map_or(resources.default_shard_count, NonZeroU16::get);
     let wakeup_interval = Duration::from_micros(options.wakeup_interval_us);
+    let offload_mode = (options.link_thread).unwrap_or(OffloadMode::for_size(options.size));
     // The last quarter is for messages in transit, the log's tail and the allocator's overhead.
     let limit_bytes = options.memory.get_limit_bytes();
     let budget = limit_bytes / 8 * 3;
@@ -173,7 +179,7 @@ pub fn run(options: Options) -> Result<(), Error> {
             thread_names.push(format!("shard-{index}"));
             spawn_shard(format!("shard-{index}"), move || {
                 tokio::task::spawn_local(heartbeat.run(CHECK_INTERVAL));
-                server::run_shard(node, resources, engine_config, feed_runtime, wakeup_interval, connections)
+                server::run_shard(node, resources, engine_config, feed_runtime, wakeup_interval, offload_mode, connections)
             })?;
             shards.push(sender);
         }

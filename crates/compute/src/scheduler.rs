@@ -24,15 +24,10 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::coalescing::CoalescingPolicy;
+use crate::offload::OffloadPolicy;
 
 /// The most engine time by which runnable requests put off the turns.
 const MAX_TURN_DELAY: Duration = Duration::from_millis(1);
-
-/// After this many requests without a poll for I/O, the thread has a backlog, and another one writes its sockets.
-/// With fewer, the wakeups cost more than the writes. See `journal/decisions/engine/write-thread.md`.
-const MIN_BACKLOG_REQUEST_COUNT: usize = 32;
-/// With fewer cores, that thread would take its time from this one.
-const MIN_WRITE_THREAD_CORE_COUNT: usize = 4;
 
 /// Within these bounds, starting writers run for as long as they have waited.
 const MIN_STARTING_TIME_SLICE: Duration = Duration::from_micros(200);
@@ -123,14 +118,13 @@ impl Scheduler {
     pub async fn run_turns(
         &self,
         wakeup_interval: Duration,
+        mut offload_policy: OffloadPolicy,
         prepare_turn: impl Fn(WriterId) -> bool,
         send_appends: impl Fn(WriterId),
         run_turn: impl Fn(WriterId),
     ) {
         let pop_writer = || self.queue.borrow_mut().pop_front();
         let (mut preempted_at, mut contended_writers) = (None, Vec::new());
-        let has_spare_core = std::thread::available_parallelism()
-            .is_ok_and(|count| count.get() >= MIN_WRITE_THREAD_CORE_COUNT);
         loop {
             self.writer_queued.notified().await;
             let now = Instant::now();
@@ -148,10 +142,8 @@ impl Scheduler {
             while let Some(writer) = pop_writer() {
                 run_turn(writer);
             }
-            if let request_count @ 1.. = self.request_count.take() {
-                let has_backlog = request_count >= MIN_BACKLOG_REQUEST_COUNT;
-                tenure_rpc::use_write_thread(has_spare_core && has_backlog);
-            }
+            let request_count = self.request_count.take();
+            tenure_rpc::use_link_thread(offload_policy.record_turn(request_count, now));
             if !self.starting_queue.borrow().is_empty() {
                 let wait_start = preempted_at.unwrap_or(now);
                 preempted_at = self.run_starting_turns(wait_start, &run_turn).await;
@@ -229,6 +221,7 @@ async fn yield_to_runnable_requests() {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::offload::OffloadMode;
 
     #[tokio::test]
     async fn unfinished_turn_continues_after_a_poll_for_io() {
@@ -249,7 +242,7 @@ mod tests {
         };
         scheduler.queue_turn(WriterId(1), false);
         tokio::select! {
-            () = scheduler.run_turns(Duration::ZERO, |_| false, drop, run_turn) => {}
+            () = scheduler.run_turns(Duration::ZERO, OffloadPolicy::new(OffloadMode::Never), |_| false, drop, run_turn) => {}
             () = finished.notified() => {}
         }
         assert_eq!(reads.take(), [false, true]);
@@ -273,7 +266,7 @@ mod tests {
             }
         };
         tokio::select! {
-            () = scheduler.run_turns(Duration::ZERO, |_| false, drop, run_turn) => {}
+            () = scheduler.run_turns(Duration::ZERO, OffloadPolicy::new(OffloadMode::Never), |_| false, drop, run_turn) => {}
             () = finished.notified() => {}
         }
         let turns = turns.take();

@@ -15,6 +15,7 @@ use crate::activity::{poll_page_servers, sweep_idle_writers};
 use crate::context::ShardContext;
 use crate::control::serve_controller;
 use crate::handoff::serve_predecessor;
+use crate::offload::{OffloadMode, OffloadPolicy};
 use crate::shard::Shard;
 use crate::size::Resources;
 
@@ -24,6 +25,7 @@ pub async fn run_shard(
     engine_config: DatabaseConfig,
     feed_runtime: Handle,
     wakeup_interval: Duration,
+    offload_mode: OffloadMode,
     mut connections: mpsc::Receiver<Incoming>,
 ) {
     let mut registration = node.watch_incarnation();
@@ -36,7 +38,7 @@ pub async fn run_shard(
         engine_config,
         feed_runtime,
     )));
-    spawn_local(run_turns(Rc::clone(&shard), wakeup_interval));
+    spawn_local(run_turns(Rc::clone(&shard), wakeup_interval, offload_mode));
     spawn_local(run_timers(Rc::clone(&shard)));
     spawn_local(poll_page_servers(Rc::clone(&shard)));
     spawn_local(sweep_idle_writers(Rc::clone(&shard)));
@@ -47,11 +49,12 @@ pub async fn run_shard(
     }
 }
 
-async fn run_turns(shard: Rc<Shard>, wakeup_interval: Duration) {
+async fn run_turns(shard: Rc<Shard>, wakeup_interval: Duration, offload_mode: OffloadMode) {
     let scheduler = &shard.context.scheduler;
     scheduler
         .run_turns(
             wakeup_interval,
+            OffloadPolicy::new(offload_mode),
             |id| shard.prepare_turn(id),
             |id| shard.send_appends(id),
             |id| shard.run_turn(id),

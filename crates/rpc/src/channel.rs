@@ -21,15 +21,16 @@ use serde::de::DeserializeOwned;
 use tenure_protocol::record::MAX_RECORD_SIZE;
 use tenure_protocol::version::with_message_version;
 use tenure_protocol::{ClusterVersion, VersionRange};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use crate::frames::{Frames, LENGTH_SIZE, VERSION_FLAG};
 use crate::known_versions::CommittedVersion;
+use crate::link_thread::{LinkThread, with_link_thread};
 use crate::socket::{ReadHalf, Socket, WriteHalf};
 use crate::used_peers::UseFlag;
-use crate::write_thread::try_queue_write;
 use crate::{ClusterSecret, RpcError};
 
 /// The largest message: a record of the largest size, with room for a batch around it.
@@ -86,7 +87,7 @@ impl Outbox {
 }
 
 #[derive(Debug)]
-pub(crate) struct Shared {
+struct Shared {
     secret: ClusterSecret,
     /// The versions that both ends support.
     versions: VersionRange,
@@ -186,7 +187,7 @@ impl Shared {
 
     /// Writes the queued frames on the calling thread, and leaves what the socket does not accept at once to the
     /// connection's task. If another thread is writing, that one takes them next.
-    pub(crate) fn write_without_waiting(&self) {
+    fn write_without_waiting(&self) {
         let Some(write_half) = self.write_half.upgrade() else {
             return;
         };
@@ -219,11 +220,20 @@ impl Shared {
         match outbox.write_state {
             WriteState::Direct | WriteState::Task => None,
             WriteState::Idle if outbox.frames.get_size() == 0 => None,
-            WriteState::Idle if !outbox.is_closed && try_queue_write(self) => None,
+            WriteState::Idle if !outbox.is_closed && self.try_offload_write() => None,
             WriteState::Idle | WriteState::AwaitingTask => {
                 Some(outbox.start_write(WriteState::Task))
             }
         }
+    }
+
+    /// Returns false if the caller has to write the queued frames itself.
+    fn try_offload_write(self: &Arc<Self>) -> bool {
+        let queue_write = |thread: &LinkThread| {
+            let shared = Arc::clone(self);
+            thread.queue_job(move || shared.write_without_waiting())
+        };
+        with_link_thread(queue_write).is_some()
     }
 }
 
@@ -301,7 +311,7 @@ async fn write_frames(write_half: &WriteHalf, shared: &Arc<Shared>) -> std::io::
     }
 }
 
-/// Writes the frames that were left to the write thread, or waits for its write.
+/// Writes the frames that were left to the link thread, or waits for its write.
 async fn write_last_frames(shared: &Shared) {
     loop {
         let frames_written = shared.frames_written.notified();
@@ -366,6 +376,11 @@ impl<M: Serialize> Sender<M> {
 
     /// Queues `message` without waking the connection's task. [`Self::flush`] must follow.
     pub fn queue_message(&self, message: &M) {
+        self.queue_as(message);
+    }
+
+    /// Like [`Self::queue_message`], for a value that serializes exactly like an `M`.
+    pub(crate) fn queue_as(&self, message: &impl Serialize) {
         self.shared.push_frame(message, &[]);
     }
 }
@@ -478,6 +493,16 @@ impl<M: DeserializeOwned> Receiver<M> {
                 (self.shared.has_transfer_progress).store(true, Ordering::Relaxed);
             }
         }
+    }
+
+    /// Has `runtime` poll the socket from now on. Returns false if it cannot do that yet.
+    pub(crate) fn try_move_to_runtime(&mut self, runtime: &Handle) -> bool {
+        let Some(write_half) = self.shared.write_half.upgrade() else {
+            return false;
+        };
+        // A write that waits for the socket would never be woken.
+        let (outbox, _runtime) = (self.shared.outbox.lock(), runtime.enter());
+        outbox.write_state == WriteState::Idle && self.read_half.register_again(&write_half).is_ok()
     }
 
     /// Returns how much the buffer lacks of its first frame. Reserving that at once copies a large

@@ -4,10 +4,10 @@
 //! queue for each key, and the queues take turns. So a burst of large messages for one key neither
 //! overfills the connection nor gets ahead of the other keys by more than one message.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::rc::Rc;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::Sender;
@@ -15,28 +15,55 @@ use crate::Sender;
 const MAX_QUEUED_SIZE: usize = 4 << 20;
 
 /// Sends values of type `T`, which must serialize like an `M`, in order for each key of type `K`.
-/// Its callers bound the waiting messages. It needs a runtime on which `spawn_local` works.
+/// Its callers bound the waiting messages. Clones share the queues.
 pub struct FairSender<M, K, T = M> {
     sender: Sender<M>,
     /// No queue is empty, and a task drains them while there is one.
-    backlog: Rc<RefCell<BTreeMap<K, VecDeque<T>>>>,
+    backlog: Arc<Mutex<BTreeMap<K, VecDeque<T>>>>,
 }
 
-impl<M: Serialize + 'static, K: Copy + Ord + 'static, T: Serialize + 'static> FairSender<M, K, T> {
+impl<M, K, T> Clone for FairSender<M, K, T> {
+    fn clone(&self) -> Self {
+        Self {
+            sender: self.sender.clone(),
+            backlog: Arc::clone(&self.backlog),
+        }
+    }
+}
+
+impl<M, K, T> FairSender<M, K, T>
+where
+    M: Serialize + 'static,
+    K: Copy + Ord + Send + 'static,
+    T: Serialize + Send + 'static,
+{
     pub fn new(sender: Sender<M>) -> Self {
         Self {
             sender,
-            backlog: Rc::default(),
+            backlog: Arc::default(),
         }
     }
 
     pub fn send(&self, key: K, message: T) {
-        let mut backlog = self.backlog.borrow_mut();
+        self.admit_message(key, message, |message| self.sender.send_as(message));
+    }
+
+    /// Sends `messages`, and writes the socket on the calling thread.
+    pub(crate) fn write_batch(&self, messages: Vec<(K, T)>) {
+        for (key, message) in messages {
+            self.admit_message(key, message, |message| self.sender.queue_as(message));
+        }
+        self.sender.flush();
+    }
+
+    /// Calls `encode`, unless `message` has to wait.
+    fn admit_message(&self, key: K, message: T, encode: impl FnOnce(&T)) {
+        let mut backlog = self.backlog.lock();
         if !backlog.contains_key(&key) && self.sender.get_queued_size() <= MAX_QUEUED_SIZE {
-            return self.sender.send_as(&message);
+            return encode(&message);
         }
         if backlog.is_empty() {
-            tokio::task::spawn_local(drain_backlog(self.sender.clone(), self.backlog.clone()));
+            tokio::spawn(drain_backlog(self.sender.clone(), self.backlog.clone()));
         }
         backlog.entry(key).or_default().push_back(message);
     }
@@ -49,13 +76,13 @@ impl<M: Serialize + 'static, K: Copy + Ord + 'static, T: Serialize + 'static> Fa
 /// On a closed connection this runs to its end at once, and the messages are dropped.
 async fn drain_backlog<M: Serialize, K: Copy + Ord, T: Serialize>(
     sender: Sender<M>,
-    backlog: Rc<RefCell<BTreeMap<K, VecDeque<T>>>>,
+    backlog: Arc<Mutex<BTreeMap<K, VecDeque<T>>>>,
 ) {
     loop {
-        let keys: Vec<K> = backlog.borrow().keys().copied().collect();
+        let keys: Vec<K> = backlog.lock().keys().copied().collect();
         for key in keys {
             sender.wait_for_capacity(MAX_QUEUED_SIZE).await;
-            let mut backlog = backlog.borrow_mut();
+            let mut backlog = backlog.lock();
             let queue = backlog.get_mut(&key).expect("only this task removes a key");
             sender.send_as(&queue.pop_front().expect("no queue is empty"));
             if queue.is_empty() {

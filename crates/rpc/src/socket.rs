@@ -64,6 +64,26 @@ impl ReadHalf {
             }
         }
     }
+
+    /// Registers the socket with the current runtime instead of its previous one. An error changes nothing.
+    pub fn register_again(&mut self, write_half: &WriteHalf) -> io::Result<()> {
+        let duplicate = |it: &TcpStream| TcpStream::from_std(SockRef::from(it).try_clone()?.into());
+        match (self, write_half) {
+            (Self::Plaintext(half), WriteHalf::Plaintext(write_half)) => {
+                let new_halves = duplicate(half.as_ref())?.into_split();
+                *half = new_halves.0;
+                // Dropping it would shut the socket down.
+                std::mem::replace(&mut *write_half.lock(), new_halves.1).forget();
+            }
+            (Self::Tls(stream), _) => {
+                let mut stream = stream.0.lock();
+                let socket = stream.get_mut().0.get_mut();
+                *socket = duplicate(socket)?;
+            }
+            (Self::Plaintext(_), WriteHalf::Tls(_)) => unreachable!("the halves are of one socket"),
+        }
+        Ok(())
+    }
 }
 
 pub(crate) enum WriteHalf {

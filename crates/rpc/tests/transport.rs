@@ -233,8 +233,8 @@ async fn peer_that_slowly_reads_a_large_message_keeps_its_connection() {
 }
 
 #[tokio::test]
-async fn write_thread_keeps_the_order_and_sends_the_last_message_before_a_close() {
-    tenure_rpc::use_write_thread(true);
+async fn link_thread_keeps_the_order_and_sends_the_last_message_before_a_close() {
+    tenure_rpc::use_link_thread(true);
     for policy in [TlsPolicy::Never, TlsPolicy::Always] {
         let secret = create_secret().with_tls_policy(policy);
         let mut listener = Listener::bind("127.0.0.1:0", secret.clone()).await.unwrap();

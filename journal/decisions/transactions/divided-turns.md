@@ -24,7 +24,7 @@ Both divide a turn only while at least three sessions wait for locks, and poll b
 | --- | --- | --- | --- | --- |
 | Undivided | 4,510 / 4,460 / 4,206 | 542 / 615 / 589 | 231 / 235 / 249 | 5.7 / 7.0 / 6.9 |
 | 3 | 3,710 / 3,388 / 3,332 | 46 / 52 / 55 | 281 / 308 / 313 | 33 / 55 / 191 |
-| 3, and [a write thread](../engine/write-thread.md) | 3,673 / 3,657 / 3,839 | 50 / 48 / 43 | 334 / 330 / 317 | 5.7 / 17 / 26 |
+| 3, and [a write thread](../engine/link-thread.md) | 3,673 / 3,657 / 3,839 | 50 / 48 / 43 | 334 / 330 / 317 | 5.7 / 17 / 26 |
 | 1, the same | 3,414 / 2,752 / 3,255 | 55 / 71 / 56 | 338 / 420 / 364 | 270 / 218 / 217 |
 | 6, the same | 3,640 / 3,891 / 4,114 | 56 / 87 / 167 | 340 / 319 / 302 | 7.4 / 7.1 / 6.1 |
 | 3, the same, from the first waiter on | 2,904 / 3,077 / 3,435 | 60 / 54 / 46 | 414 / 394 / 358 | 75 / 45 / 131 |
