@@ -198,3 +198,21 @@ async fn confirmed_commit_keeps_its_settings_and_shows_no_earlier_rowid() {
     let rowid = query_integer(&client, "SELECT last_insert_rowid()").await;
     assert_eq!(rowid.unwrap(), 0);
 }
+
+#[tokio::test]
+async fn confirmed_call_ends_its_session_only_if_it_has_created_a_temp_table() {
+    let (cluster, database, client) = start_shop().await;
+    let routine = "CREATE FUNCTION add_item(is_staged bool) RETURNS void LANGUAGE plpgsql AS $$ BEGIN \
+        IF is_staged THEN CREATE TEMP TABLE staging (id int); END IF; INSERT INTO items VALUES (1); END $$";
+    client.batch_execute(routine).await.unwrap();
+    for (sql, is_session_kept) in [
+        ("SELECT add_item(true)", false),
+        ("BEGIN; SELECT add_item(false); COMMIT", true),
+    ] {
+        let client = cluster.connect(&database).await;
+        let error = lose_writer_at(&cluster, &client, sql, "before-reply", Fault::Kill).await;
+        assert!(has_committed(&error), "{sql}");
+        let result = query_integer(&client, COUNT_ITEMS).await;
+        assert_eq!(result.is_ok(), is_session_kept, "{sql}: {result:?}");
+    }
+}

@@ -73,6 +73,7 @@ async fn failover_repeats_no_query_that_calls_a_function() {
             let result = client
                 .batch_execute(&format!("SELECT add_item({number})"))
                 .await;
+            assert!(!client.is_closed(), "{result:?}");
             confirmed_numbers.extend(result.map(|()| number));
         }
         confirmed_numbers

@@ -12,7 +12,7 @@ use tenure_protocol::messages::{
     acceptor_control, compute_control, controller, gateway_control, handoff, log_feed, page_server,
     probe, session,
 };
-use tenure_protocol::outcome::RequestKey;
+use tenure_protocol::outcome::{CommittedRequests, RequestKey};
 use tenure_protocol::page::ZERO_PAGE;
 use tenure_protocol::record::{RecordBuilder, attribute_record, split_record_requests};
 use tenure_protocol::staging::{PageBitmap, RecordKind};
@@ -198,7 +198,13 @@ fn create_records() -> Vec<Bytes> {
         };
         records.push(match commit_index {
             0 => builder.finish(),
-            _ => attribute_record(&builder.finish(), &vec![request; commit_index - 1]),
+            _ => attribute_record(
+                &builder.finish(),
+                &CommittedRequests {
+                    has_session_state: commit_index == 2,
+                    keys: vec![request; commit_index - 1],
+                },
+            ),
         });
     }
     records

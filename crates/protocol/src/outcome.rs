@@ -28,6 +28,14 @@ pub struct RequestKey {
     pub id: RequestId,
 }
 
+/// The requests that a record commits. Its encoding is part of the [log record](crate::record).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommittedRequests {
+    /// See [`RecordOrigin::CommitWithSessionState`].
+    pub has_session_state: bool,
+    pub keys: Vec<RequestKey>,
+}
+
 /// What an engine states about a record that it appends.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum RecordOrigin {
@@ -40,6 +48,8 @@ pub enum RecordOrigin {
     Internal,
     /// The record commits one whole transaction of each of these sessions, and no other.
     Commit(Vec<SessionId>),
+    /// Like [`Self::Commit`], for a transaction that has temp objects or a `LISTEN`, which the record lacks.
+    CommitWithSessionState(SessionId),
 }
 
 /// The end of the sender's log, which need not be committed. A request that it receives later can only
@@ -67,7 +77,12 @@ pub enum RequestOutcome {
     /// The log has no commit of the request, and never will.
     NotCommitted,
     /// The committed log has `commit_count` of its transactions, and will never have another.
-    Committed { commit_count: u32, last_lsn: Lsn },
+    Committed {
+        commit_count: u32,
+        last_lsn: Lsn,
+        /// Whether one of those has temp objects or a `LISTEN`.
+        has_session_state: bool,
+    },
     /// A record that may be its commit has been trimmed, or does not name its requests.
     Unknown,
 }

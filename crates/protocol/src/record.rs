@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! record    = requests? version:u8 timestamp_us:u64 page_count:u32 staging? delta*
-//! requests  = 3:u8 count:varint (gateway:varint session:varint request:varint){count}
+//! requests  = 3:u8 has_session_state:u8 count:varint (gateway:varint session:varint request:varint){count}
 //! staging   = is_commit:u8 preceding_count:u32 length:u32 bitmap:byte{length}
 //! delta     = page_number:u32 base:u8 checksum:u32 length:u16 operation*
 //! operation = offset:u16 length:u16 byte{length}
@@ -27,7 +27,7 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::de::DeserializeOwned;
 
 use crate::diff::diff_pages;
-use crate::outcome::RequestKey;
+use crate::outcome::{CommittedRequests, RequestKey};
 use crate::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE, compute_checksum};
 use crate::staging::{PageBitmap, RecordKind};
 
@@ -202,7 +202,7 @@ impl RecordBuilder {
 }
 
 /// Returns `record`, which [`RecordBuilder`] has encoded, with the list of the `requests` that it commits.
-pub fn attribute_record(record: &[u8], requests: &[RequestKey]) -> Bytes {
+pub fn attribute_record(record: &[u8], requests: &CommittedRequests) -> Bytes {
     let header = (ATTRIBUTED_VERSION, requests);
     let header_size = postcard::serialized_size(&header).expect("integers have an encoding");
     let mut buffer = Vec::with_capacity(header_size + record.len());
@@ -214,30 +214,35 @@ pub fn attribute_record(record: &[u8], requests: &[RequestKey]) -> Bytes {
 /// Returns the requests that `record` commits, if it states them, and the record without that list.
 pub fn split_record_requests(
     mut record: &[u8],
-) -> Result<(Option<Vec<RequestKey>>, &[u8]), RecordError> {
-    let mut requests = Vec::new();
-    let is_attributed = take_requests(&mut record, |request| requests.push(request))?;
-    Ok((is_attributed.then_some(requests), record))
+) -> Result<(Option<CommittedRequests>, &[u8]), RecordError> {
+    let mut keys = Vec::new();
+    let has_session_state = take_requests(&mut record, |key| keys.push(key))?;
+    let requests = has_session_state.map(|has_session_state| CommittedRequests {
+        has_session_state,
+        keys,
+    });
+    Ok((requests, record))
 }
 
-/// Removes the list of requests from the start of `bytes`. Returns false if there is none.
+/// Removes the list of requests from the start of `bytes`. Returns its `has_session_state`, if there is one.
 fn take_requests(
     bytes: &mut &[u8],
     mut visit: impl FnMut(RequestKey),
-) -> Result<bool, RecordError> {
+) -> Result<Option<bool>, RecordError> {
     fn take_value<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, RecordError> {
         let (value, rest) = postcard::take_from_bytes(bytes).or(Err(RecordError::Malformed))?;
         *bytes = rest;
         Ok(value)
     }
     let Some(list) = bytes.strip_prefix(&[ATTRIBUTED_VERSION]) else {
-        return Ok(false);
+        return Ok(None);
     };
     *bytes = list;
+    let has_session_state = take_value(bytes)?;
     for _ in 0..take_value::<u32>(bytes)? {
         visit(take_value(bytes)?);
     }
-    Ok(true)
+    Ok(Some(has_session_state))
 }
 
 /// A decoded record that borrows its bytes.

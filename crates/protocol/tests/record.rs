@@ -1,7 +1,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tenure_protocol::messages::session::RequestId;
-use tenure_protocol::outcome::RequestKey;
+use tenure_protocol::outcome::{CommittedRequests, RequestKey};
 use tenure_protocol::page::{PAGE_SIZE, Page, ZERO_PAGE};
 use tenure_protocol::record::{
     Base, Operation, PageDelta, Record, RecordBuilder, RecordError, attribute_record,
@@ -132,18 +132,22 @@ fn list_of_requests_has_its_stored_form_and_changes_no_delta() {
         },
         id: RequestId(6),
     };
-    let bytes = attribute_record(&plain, &[request]);
-    assert_eq!(bytes, [&[3, 1, 5, 0xac, 2, 6], &plain[..]].concat());
+    let requests = CommittedRequests {
+        has_session_state: true,
+        keys: vec![request],
+    };
+    let bytes = attribute_record(&plain, &requests);
+    assert_eq!(bytes, [&[3, 1, 1, 5, 0xac, 2, 6], &plain[..]].concat());
     assert_eq!(
         split_record_requests(&bytes),
-        Ok((Some(vec![request]), &plain[..]))
+        Ok((Some(requests.clone()), &plain[..]))
     );
     assert_eq!(split_record_requests(&plain), Ok((None, &plain[..])));
 
     let record = Record::decode(&bytes).unwrap();
     assert_eq!((record.timestamp_us, record.page_count), (7, 9));
     assert_eq!(record.iter_deltas().flatten().count(), 1);
-    for malformed in [&bytes[..4], &attribute_record(&bytes, &[])] {
+    for malformed in [&bytes[..4], &attribute_record(&bytes, &requests)] {
         assert_eq!(
             Record::decode(malformed).err(),
             Some(RecordError::Malformed)

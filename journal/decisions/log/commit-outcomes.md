@@ -26,6 +26,7 @@ from acceptors once for all waiting requests. [Failures](../../../docs/failures.
 - **A transaction that only notifies** cannot append a record between staged ones. The next record then states no origin, and the notifications wait for it.
 - **A failed `OR FAIL` statement** commits its earlier rows. Its record states no origin, and it stays out of the commit queue.
 - **A write to a temp table** has no record, and survives a broken connection. Its error stays `08007`.
+- **A routine can create a temp table,** which no record has. Judged by the statement's text, either every confirmed call ended its session, or such a table was silently lost. The record now says whether its transaction had session state.
 - **A replaced gateway** started each session's request ids at 0 again.
 
 ## Checks
@@ -36,6 +37,6 @@ The engine's tests reject any record of unknown origin.
 
 ## Cost
 
-The list takes 2 bytes for each record, and three varints for each request: 5 to 6 bytes with fewer than 16,384 sessions on a gateway and requests in a session, and
+The list takes 3 bytes for each record, and three varints for each request: 5 to 6 bytes with fewer than 16,384 sessions on a gateway and requests in a session, and
 a gateway's incarnation below that. A lone commit's record of about 170 bytes thus grows by about 4%, by calculation. A record is copied once more. There is no further
 sync or round trip, and one message to each gateway link for each second in which the log changed. Acceptors keep 15 s more of the log.

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tenure_protocol::messages::session::{RequestId, WriterMessage};
 use tenure_protocol::notification::NotificationBatch;
-use tenure_protocol::outcome::{LogEnd, OUTCOME_VERSION, RecordOrigin, RequestKey};
+use tenure_protocol::outcome::{
+    CommittedRequests, LogEnd, OUTCOME_VERSION, RecordOrigin, RequestKey,
+};
 use tenure_protocol::record::attribute_record;
 use tenure_protocol::{ClusterVersion, Lsn, SessionId};
 
@@ -48,6 +50,7 @@ impl Writer {
     pub(super) fn attribute_record(&mut self, record: Bytes, origin: &RecordOrigin) -> Bytes {
         let sessions = match origin {
             RecordOrigin::Commit(sessions) => &sessions[..],
+            RecordOrigin::CommitWithSessionState(session) => std::slice::from_ref(session),
             RecordOrigin::Internal => &[],
             RecordOrigin::Unknown | RecordOrigin::FailedStatement => {
                 let running = self.sessions.table.values_mut();
@@ -55,7 +58,10 @@ impl Writer {
                 return record;
             }
         };
-        let mut requests = Vec::with_capacity(sessions.len());
+        let mut requests = CommittedRequests {
+            has_session_state: matches!(origin, RecordOrigin::CommitWithSessionState(_)),
+            keys: Vec::with_capacity(sessions.len()),
+        };
         for &session in sessions {
             let running =
                 (self.sessions.table.get_mut(&session)).and_then(|it| it.request.as_mut());
@@ -67,7 +73,7 @@ impl Writer {
                 (None, Some(id)) => *id,
                 _ => return self.attribute_record(record, &RecordOrigin::Unknown),
             };
-            requests.push(RequestKey { session, id });
+            requests.keys.push(RequestKey { session, id });
         }
         match self.attribution.is_enabled {
             true => attribute_record(&record, &requests),

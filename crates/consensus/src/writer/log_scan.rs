@@ -132,20 +132,23 @@ impl LogScan {
             return self.skip_records_through(lsn);
         };
         self.scanned_lsn = self.scanned_lsn.max(lsn);
-        for request in requests {
+        for request in requests.keys {
             if let Some((query, outcome)) = self.queries.get_mut(&request.session)
                 && query.request == request
                 && query.after_lsn < lsn
             {
-                let commit_count = match *outcome {
-                    RequestOutcome::Committed { commit_count, .. } => {
-                        commit_count.saturating_add(1)
-                    }
-                    _ => 1,
+                let (commit_count, has_earlier_state) = match *outcome {
+                    RequestOutcome::Committed {
+                        commit_count,
+                        has_session_state,
+                        ..
+                    } => (commit_count.saturating_add(1), has_session_state),
+                    _ => (1, false),
                 };
                 *outcome = RequestOutcome::Committed {
                     commit_count,
                     last_lsn: lsn,
+                    has_session_state: has_earlier_state || requests.has_session_state,
                 };
             }
         }

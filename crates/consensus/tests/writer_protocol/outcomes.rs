@@ -21,6 +21,7 @@ fn build_committed(commit_count: u32, last_lsn: u64) -> RequestOutcome {
     RequestOutcome::Committed {
         commit_count,
         last_lsn: Lsn(last_lsn),
+        has_session_state: false,
     }
 }
 

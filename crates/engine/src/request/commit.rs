@@ -90,9 +90,13 @@ pub async fn commit_transaction(
 ) -> Result<CommitOutcome, SqlError> {
     let context = scope.context;
     run_deferred_work(scope).await?;
+    let has_temp_objects =
+        (scope.connection.as_ref()).is_some_and(|it| it.has_uncommitted_temp_objects());
+    let has_session_state = has_temp_objects || scope.transaction.channel_actions.has_listen();
     let origin = match context.session {
         MIGRATION_SESSION => RecordOrigin::Internal,
         _ if is_partial => RecordOrigin::FailedStatement,
+        session if has_session_state => RecordOrigin::CommitWithSessionState(session),
         session => RecordOrigin::Commit(vec![session]),
     };
     context.task.record_origin.set(origin);
@@ -126,8 +130,8 @@ pub async fn commit_transaction(
         }
         Box::pin(commit_pages(scope, &page_changes, &changes)).await?;
     } else if !changes.is_empty() {
-        outcome = commit_buffer(scope, &changes, !is_partial).await?;
-    } else if (scope.connection.as_ref()).is_some_and(|it| it.has_uncommitted_temp_objects()) {
+        outcome = commit_buffer(scope, &changes, !is_partial && !has_session_state).await?;
+    } else if has_temp_objects {
         Box::pin(commit_temp_objects(scope)).await?;
     }
     if outcome == CommitOutcome::Committed && changes.is_empty() {

@@ -126,13 +126,13 @@ impl Command {
             RequestOutcome::Committed {
                 commit_count,
                 last_lsn,
+                ..
             } => (commit_count as usize, last_lsn),
             _ => return Some(create_unknown_outcome_error()),
         };
         let create_error =
             |message| SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message);
-        let transaction_count = self.count_commit_steps(self.get_steps().len())
-            + usize::from(self.has_statement_in_open_block());
+        let transaction_count = self.count_transactions();
         Some(match commit_count.cmp(&transaction_count) {
             std::cmp::Ordering::Equal => {
                 create_error("the transaction committed, but its result was lost")
@@ -149,6 +149,11 @@ impl Command {
             .with_hint("Check which ones committed before you retry any."),
             std::cmp::Ordering::Greater => create_unknown_outcome_error(),
         })
+    }
+
+    pub(super) fn count_transactions(&self) -> usize {
+        self.count_commit_steps(self.get_steps().len())
+            + usize::from(self.has_statement_in_open_block())
     }
 
     /// Returns whether the request ends in a block that it has begun, and runs a statement there.

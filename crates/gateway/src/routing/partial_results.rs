@@ -5,7 +5,6 @@ use std::time::Duration;
 use tenure_protocol::outcome::RequestOutcome;
 use tenure_protocol::statement::{Output, PragmaSet, Step};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql_core::token_stream::TokenCursor;
 use tenure_sql_core::{
     CommandTag, Statement, apply_pragma_statement, classify_statement, may_create_temp_object,
 };
@@ -57,28 +56,36 @@ impl Command {
     pub(super) fn find_lost_state_error(&self) -> Option<SqlError> {
         let state = self.get_request()?.state;
         // The client learns of a commit, and would assume the other effects of its steps too.
-        let is_committed = matches!(self.outcome, RequestOutcome::Committed { .. });
-        let is_confirmed = |(index, step): &(usize, &Step)| {
-            *index < self.delivered_steps.started_count || is_committed && !is_plain_call(step)
+        let (is_committed, has_logged_state, has_unlogged_transaction) = match self.outcome {
+            RequestOutcome::Committed {
+                commit_count,
+                has_session_state,
+                ..
+            } => (
+                true,
+                has_session_state,
+                (commit_count as usize) < self.count_transactions(),
+            ),
+            RequestOutcome::NotCommitted | RequestOutcome::Unknown => (false, false, false),
         };
         let may_change_pragmas = |step: &Step| {
             let pragmas = get_sql(step).and_then(|sql| apply_pragma_statement(state.pragmas, sql));
             pragmas.is_some_and(|pragmas| pragmas != state.pragmas)
         };
-        let may_change_state = |step: &Step| match step {
+        let may_create_state = |step: &Step| match step {
             // It also commits the temp objects and channels of earlier requests.
             Step::Commit => self.may_commit && self.may_commit_state,
-            _ => {
-                is_advisory_lock_step(step)
-                    || may_create_session_state(step, state.listener.is_some())
-                    || is_committed && may_change_pragmas(step)
-            }
+            _ => may_create_session_state(step, state.listener.is_some()),
+        };
+        let may_lose_state = |(index, step): (usize, &Step)| {
+            let is_delivered = index < self.delivered_steps.started_count;
+            (is_delivered || has_unlogged_transaction) && may_create_state(step)
+                || (is_delivered || is_committed) && is_advisory_lock_step(step)
+                || is_committed && may_change_pragmas(step)
         };
         let message = "the request ended without its result after it may have changed the session's \
                        temp objects, advisory locks, channels or pragmas";
-        (self.get_steps().iter().enumerate())
-            .filter(is_confirmed)
-            .any(|(_, step)| may_change_state(step))
+        (has_logged_state || self.get_steps().iter().enumerate().any(may_lose_state))
             .then(|| SqlError::new(SqlState::CRASH_SHUTDOWN, message))
     }
 
@@ -97,12 +104,6 @@ impl Command {
 pub(super) fn may_create_session_state(step: &Step, is_listening: bool) -> bool {
     get_sql(step)
         .is_some_and(|sql| may_create_temp_object(sql) || !is_listening && is_listen_statement(sql))
-}
-
-/// Returns whether `step` could change session state only inside a routine. Few do, so that ends no session.
-fn is_plain_call(step: &Step) -> bool {
-    let is_call = |sql| TokenCursor::new(sql).accept_any(&["SELECT", "CALL", "DO"]);
-    get_sql(step).is_some_and(is_call) && !is_advisory_lock_step(step)
 }
 
 fn is_listen_statement(sql: &str) -> bool {

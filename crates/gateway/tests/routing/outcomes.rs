@@ -16,6 +16,12 @@ const BEGIN: Step = Step::Begin(TransactionMode::Deferred);
 const COMMITTED: RequestOutcome = RequestOutcome::Committed {
     commit_count: 1,
     last_lsn: Lsn(12),
+    has_session_state: false,
+};
+const COMMITTED_WITH_STATE: RequestOutcome = RequestOutcome::Committed {
+    commit_count: 1,
+    last_lsn: Lsn(12),
+    has_session_state: true,
 };
 
 fn create_insert() -> Step {
@@ -229,14 +235,15 @@ fn create_step(sql: &'static str) -> Step {
 
 #[test]
 fn committed_request_that_changed_session_state_ends_its_session() {
-    for sql in [
-        "LISTEN jobs",
-        "CREATE TEMP TABLE staging (id int)",
-        "SELECT pg_advisory_lock(1)",
-        "PRAGMA foreign_keys = off",
+    for (sql, committed) in [
+        ("LISTEN jobs", COMMITTED_WITH_STATE),
+        ("CREATE TEMP TABLE staging (id int)", COMMITTED_WITH_STATE),
+        ("SELECT add_staging_table()", COMMITTED_WITH_STATE),
+        ("SELECT pg_advisory_lock(1)", COMMITTED),
+        ("PRAGMA foreign_keys = off", COMMITTED),
     ] {
         for (outcome, expected_actions) in [
-            (COMMITTED, "s1 08007, s1 FATAL 57P02, w2 close s1"),
+            (committed, "s1 08007, s1 FATAL 57P02, w2 close s1"),
             (NotCommitted, "s1 40001"),
         ] {
             let mut script = start_script();
@@ -288,4 +295,15 @@ fn committed_call_of_a_routine_keeps_its_session() {
     fail_over(&mut script);
     script.serve_term(2, 2);
     assert_eq!(send_outcome(&mut script, 2, COMMITTED), "s1 08007");
+}
+
+#[test]
+fn transaction_without_a_record_may_have_created_session_state() {
+    let mut script = start_script();
+    let steps = vec![create_step("CALL add_staging_table()"), create_insert()];
+    script.submit_steps(1, steps, true);
+    fail_over(&mut script);
+    script.serve_term(2, 2);
+    let actions = send_outcome(&mut script, 2, COMMITTED);
+    assert!(actions.starts_with("s1 08007, s1 FATAL 57P02"), "{actions}");
 }

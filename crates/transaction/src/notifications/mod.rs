@@ -80,6 +80,10 @@ impl ChannelActions {
         self.size
     }
 
+    pub fn has_listen(&self) -> bool {
+        self.estimate_channels_size() > 0
+    }
+
     /// Returns an upper bound on the memory of the channels that its commit adds.
     pub fn estimate_channels_size(&self) -> usize {
         let is_listen = |action: &&ChannelAction| matches!(action, ChannelAction::Listen(_));
