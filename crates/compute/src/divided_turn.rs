@@ -45,7 +45,10 @@ impl DividedTurn {
 
 fn count_divisible_requests(writer: &WriterHandle) -> usize {
     let engine = writer.get_engine();
-    if engine.is_none_or(|it| it.count_settled_waiters() < MIN_WAITER_COUNT) {
+    // With executors, a turn only dispatches its statements, and is short anyway.
+    if engine
+        .is_none_or(|it| it.count_settled_waiters() < MIN_WAITER_COUNT || it.has_active_executors())
+    {
         return 0;
     }
     let machine = writer.get_machine();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::{Execution, Timestamp, Writer};
-use tenure_engine::{Completion, Database, OutputSink, pin_in_place};
+use tenure_engine::{Completion, Database, OutputSink, RequestHost, pin_in_place};
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::statement::{Output, Request, SnapshotId};
 use tenure_protocol::{Lsn, SessionId};
@@ -89,6 +89,38 @@ impl OutputSink for Sink {
     }
 }
 
+/// Takes the requests that leave the direct path.
+struct DirectHost {
+    writer: Rc<WriterHandle>,
+    credits: Rc<Credits>,
+    engine: Database,
+}
+
+impl RequestHost for DirectHost {
+    fn complete_requests(&self, completions: Vec<(SessionId, Completion)>) {
+        self.writer.update(|machine, now| {
+            for (session, completion) in completions {
+                let has_transaction = completion.reply.state.transaction.is_some();
+                let execution = Execution {
+                    session,
+                    gate_lsn: completion.gate_lsn,
+                    snapshot: completion.snapshot,
+                    is_writing: has_transaction && self.engine.is_writing(session),
+                };
+                if has_transaction {
+                    self.engine.record_held_reply(session);
+                }
+                let (reply, resume_step) = (completion.reply, completion.resume_step);
+                machine.handle_completion(execution, reply, resume_step, || None, now);
+            }
+        });
+    }
+
+    fn start_requests(&self, requests: Vec<(SessionId, Request)>) {
+        start_batch(&self.writer, &self.credits, &self.engine, requests);
+    }
+}
+
 /// Starts `request`, in one batch with `next_requests`.
 pub fn start_executions(
     writer: &Rc<WriterHandle>,
@@ -99,13 +131,27 @@ pub fn start_executions(
     mut next_requests: impl Iterator<Item = (SessionId, Request)>,
 ) {
     engine.set_max_size_bytes(writer.get_limits().max_size_bytes.map(u64::from));
-    let Some(next_request) = next_requests.next() else {
+    engine.set_concurrency_control(writer.get_concurrency_control());
+    let next_request = next_requests.next();
+    if next_request.is_none() && !engine.has_active_executors() {
         load_meter.record_requests([session]);
         return start_execution(writer, credits, engine.clone(), session, request);
-    };
-    let mut requests = vec![(session, request), next_request];
-    requests.extend(next_requests);
+    }
+    let mut requests = vec![(session, request)];
+    requests.extend(next_request.into_iter().chain(next_requests));
     load_meter.record_requests(requests.iter().map(|(session, _)| *session));
+    // The gateway may not know of a new limit yet.
+    let limits = writer.get_limits();
+    (requests.iter_mut()).for_each(|(_, request)| limits.limit_timeouts(&mut request.timeouts));
+    engine.prefetch_transactions(&requests);
+    let create_host = || DirectHost {
+        writer: Rc::clone(writer),
+        credits: Rc::clone(credits),
+        engine: engine.clone(),
+    };
+    if let Some(batch) = engine.try_start_direct_batch(&mut requests, create_host) {
+        tokio::task::spawn_local(batch);
+    }
     let Some(batch) = engine.try_start_worker_batch(&mut requests) else {
         start_batch(writer, credits, engine, requests);
         return;
@@ -148,7 +194,9 @@ fn start_batch(
     engine: &Database,
     mut requests: Vec<(SessionId, Request)>,
 ) {
-    engine.prefetch_transactions(&requests);
+    if requests.is_empty() {
+        return;
+    }
     let queued_batch = engine.try_start_queued_batch(&mut requests);
     start_local_batch(writer, credits, engine, requests);
     let Some(queued_batch) = queued_batch else {
@@ -196,7 +244,6 @@ fn start_execution(
 ) {
     // The gateway may not know of a new limit yet.
     (writer.get_limits()).limit_timeouts(&mut request.timeouts);
-    engine.set_concurrency_control(writer.get_concurrency_control());
     let mut sink = Sink {
         writer: Rc::clone(writer),
         credits: Rc::clone(credits),

@@ -258,6 +258,9 @@ impl HostedWriter {
             let (credits, load_meter) = (&self.credits, &self.storage.load_meter);
             let scheduler = &self.context.scheduler;
             scheduler.record_request();
+            if engine.has_active_executors() {
+                scheduler.coalescing.suspend_coalescing();
+            }
             let others = others.inspect(|_| scheduler.record_request());
             start_executions(&self.handle, credits, load_meter, &engine, first, others);
         })

@@ -88,7 +88,7 @@ pub struct Options {
     /// The number of threads that run long queries. With 0, those run on the writers' threads [default: 2, 4 or 8, by size, and at least twice --threads]
     #[arg(long, env = "TENURE_WORKERS", value_name = "N")]
     pub workers: Option<u16>,
-    /// The number of threads that apply the commits of writers with a backlog [default: one for each thread of a medium or large node with 4 cores]
+    /// The number of threads that run the statements and apply the commits of writers with a backlog [default: 0, 2 or 6 for each of --threads, by size, and at most the cores less 2]
     #[arg(long, env = "TENURE_EXECUTORS", value_name = "N")]
     pub executors: Option<u16>,
     /// A batch of fewer commits is applied on its writer's thread. Tests set 1, which costs CPU and latency
@@ -99,6 +99,9 @@ pub struct Options {
         hide = true
     )]
     pub min_executor_commits: Option<usize>,
+    /// The writer's thread repeats the work of its executors, and ends the node if a result differs. It is for tests, and costs all that executors gain
+    #[arg(long, env = "TENURE_SHADOW_EXECUTORS", hide = true)]
+    pub shadow_executors: bool,
     /// Prefer other nodes beyond this many awake databases [default: 8192, 2048 or 512 for each thread, by size]
     #[arg(long, value_name = "N")]
     pub max_writers: Option<NonZeroU32>,
@@ -150,7 +153,7 @@ pub fn run(options: Options) -> Result<(), Error> {
         min_batch_length: MIN_WORKER_BATCH_LENGTH,
     });
     let executor_count =
-        (options.executors).unwrap_or(resources.default_executors_per_shard * shard_count);
+        (options.executors).unwrap_or(resources.get_default_executor_count(shard_count));
     let (pool, executors) = WorkerPool::new(executor_count.into());
     let defaults = ExecutorConfig::new(Box::leak(Box::new(pool)));
     engine_config.executors = (executor_count > 0).then_some(ExecutorConfig {
@@ -160,6 +163,12 @@ pub fn run(options: Options) -> Result<(), Error> {
         min_request_count: options
             .min_executor_commits
             .unwrap_or(defaults.min_request_count),
+        // A size without executors of its own uses all that the operator has asked for.
+        max_executor_count: match resources.executors_per_database {
+            0 => defaults.max_executor_count,
+            count => count.into(),
+        },
+        has_shadow_mode: options.shadow_executors,
         ..defaults
     });
     let feed_runtime = (tokio::runtime::Builder::new_multi_thread())

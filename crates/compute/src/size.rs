@@ -11,8 +11,8 @@ use std::time::Duration;
 use tenure_protocol::Size;
 
 const MAX_DEFAULT_SHARD_COUNT: usize = 4;
-/// Without a spare core, an executor would only delay its writer.
-const MIN_EXECUTOR_CORE_COUNT: usize = 4;
+/// The cores that a busy writer needs beside its executors: for its own thread, and for its sockets.
+const WRITER_CORE_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
@@ -23,29 +23,39 @@ pub struct Resources {
     /// How many worker threads the queries of one database may use at the same time.
     pub max_workers_per_database: u16,
     pub default_shard_count: u16,
-    /// A writer applies one batch at a time, so each thread needs at most one executor.
-    pub default_executors_per_shard: u16,
+    /// How many executors one database uses while it has a backlog.
+    pub executors_per_database: u16,
+    /// How many executors the machine has cores for.
+    max_executor_count: u16,
     pub default_max_writers_per_shard: u32,
 }
 
 impl Resources {
     pub fn for_size(size: Size) -> Self {
-        let (time_slice_us, min_shard_count, default_max_writers_per_shard) = match size {
-            Size::Small => (250, 1, 8192),
-            Size::Medium => (500, 2, 2048),
-            Size::Large => (1000, 4, 512),
-        };
+        let (time_slice_us, min_shard_count, executor_count, default_max_writers_per_shard) =
+            match size {
+                Size::Small => (250, 1, 0, 8192),
+                Size::Medium => (500, 2, 2, 2048),
+                Size::Large => (1000, 4, 6, 512),
+            };
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         Self {
             cache_size_bytes: size.get_cache_size_bytes() as usize,
             time_slice: Duration::from_micros(time_slice_us),
             max_workers_per_database: size.get_core_count(),
             default_shard_count: core_count.clamp(min_shard_count, MAX_DEFAULT_SHARD_COUNT) as u16,
-            default_executors_per_shard: u16::from(
-                size != Size::Small && core_count >= MIN_EXECUTOR_CORE_COUNT,
-            ),
+            executors_per_database: executor_count,
+            max_executor_count: core_count
+                .saturating_sub(WRITER_CORE_COUNT)
+                .try_into()
+                .unwrap_or(u16::MAX),
             default_max_writers_per_shard,
         }
+    }
+
+    /// Gives one busy writer on each shard executors of its own, as far as the machine has cores for them.
+    pub fn get_default_executor_count(&self, shard_count: u16) -> u16 {
+        (self.executors_per_database.saturating_mul(shard_count)).min(self.max_executor_count)
     }
 
     /// Leaves other databases a free worker while one uses all that it may.

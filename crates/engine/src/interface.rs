@@ -2,8 +2,8 @@
 
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::RecordError;
-use tenure_protocol::statement::{Output, Reply, SnapshotId};
-use tenure_protocol::{Lsn, SqlError};
+use tenure_protocol::statement::{Output, Reply, Request, SnapshotId};
+use tenure_protocol::{Lsn, SessionId, SqlError};
 
 /// Receives the parts of a large result.
 pub trait OutputSink {
@@ -11,6 +11,15 @@ pub trait OutputSink {
     /// when the future completes. An abort or a close drops the future. A cancel or a statement timeout
     /// does so only under a savepoint, and after the first poll, which must take `outputs`.
     fn send_partial(&mut self, outputs: Vec<Output>, gate_lsn: Lsn) -> impl Future<Output = ()>;
+}
+
+/// Receives the requests that leave a [`DirectBatch`](crate::DirectBatch). Its methods may call the database.
+pub trait RequestHost {
+    fn complete_requests(&self, completions: Vec<(SessionId, Completion)>);
+
+    /// Takes requests that have had no effect. They must start without executors before the thread yields, or they
+    /// could miss an interrupt.
+    fn start_requests(&self, requests: Vec<(SessionId, Request)>);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -17,7 +17,7 @@
 //! - `statement` has the stages of an attempt, and runs the statements inside one.
 //! - `commit` validates, applies and records the buffers of several sessions together.
 //! - `state` is what a database and its sessions keep between requests.
-//! - `workers` runs long queries and applies commits on other threads.
+//! - `workers` runs statements and applies commits on other threads.
 //! - `transaction` is an open transaction, and the access of its statements to rows.
 //! - `sequences` generates ids, and `locks` makes transactions wait for each other.
 //! - `connection` is a pooled SQLite connection with its statement cache.
@@ -55,8 +55,8 @@ pub use handoff::freeze::Blocker;
 pub use handoff::transfer::{
     TempExporter, TempImporter, TempPart, TransactionExporter, TransferFormat,
 };
-pub use interface::{Completion, EngineError, OutputSink};
-pub use request::{BatchOutcome, QueuedBatch, WorkerBatch, may_join_batch};
+pub use interface::{Completion, EngineError, OutputSink, RequestHost};
+pub use request::{BatchOutcome, DirectBatch, QueuedBatch, WorkerBatch, may_join_batch};
 pub use sqlite::{
     StaticEnvironment, confine_definition, convert_result, convert_value, enable_key_queue,
     initialize_sqlite, keeps_stored_forms, load_file_types, load_schema_with_limits,

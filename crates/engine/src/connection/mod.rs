@@ -4,6 +4,7 @@
 //! transaction. It keeps one only for temp objects, a streaming cursor or page writes. Before each
 //! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
+mod change_counts;
 mod descriptor;
 mod migration_step;
 mod nested;
@@ -12,6 +13,7 @@ mod pool;
 mod recheck;
 mod running_plan;
 mod schema;
+mod shared_plan;
 mod sqlite_transaction;
 mod table_scans;
 mod temp;
@@ -19,8 +21,9 @@ mod templates;
 mod translation;
 mod warming;
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
+use rustc_hash::FxHashMap;
 use tenure_pages::{PageStore, PageView};
 use tenure_protocol::statement::{Execution, PragmaSet, SessionState, Settings, TypeOid};
 use tenure_protocol::{ClusterVersion, Lsn, SqlError, SqlState};
@@ -28,6 +31,7 @@ use tenure_runtime::limits::{Limits, create_limit_error};
 use tenure_runtime::memory::Reservation;
 use tenure_sql::{SearchPath, Template, Translation, is_migration_step, is_schema_edit};
 
+pub use self::change_counts::count_changes;
 pub use self::descriptor::{DatabaseLock, PlanDescriptor, ResultDependency, StatementKind};
 pub use self::migration_step::MigrationStep;
 pub use self::nested::NestedPlan;
@@ -35,8 +39,9 @@ use self::plan::StatementCache;
 pub use self::plan::{HotStatement, Plan};
 pub use self::pool::ConnectionPool;
 use self::pool::PoolSlot;
-pub use self::running_plan::{Progress, RunningPlan};
+pub use self::running_plan::{Progress, RunningPlan, describe_plan};
 use self::schema::{ConnectionSchema, RelationCache, SharedRelationCache};
+pub use self::shared_plan::{DispatchPlan, INITIAL_ROWS_CAPACITY, SharedPlan};
 use self::sqlite_transaction::SqliteSavepoints;
 use self::temp::TempState;
 use self::templates::TemplateCache;
@@ -58,6 +63,8 @@ pub struct Connection {
     pub temp: TempState,
     savepoints: SqliteSavepoints,
     plans: StatementCache<Rc<Plan>>,
+    /// On an executor, some of `plans` by the id of their [`DispatchPlan`].
+    plans_by_id: FxHashMap<u64, Weak<Plan>>,
     templates: TemplateCache,
     pub routines: nested::LoadedRoutines,
     /// Increases whenever the plans are cleared.
@@ -100,6 +107,7 @@ impl Connection {
             temp: TempState::default(),
             savepoints: SqliteSavepoints::default(),
             plans: StatementCache::default(),
+            plans_by_id: FxHashMap::default(),
             templates: TemplateCache::default(),
             routines: Default::default(),
             plan_generation: 0,
@@ -470,6 +478,7 @@ impl Connection {
 
     pub fn clear_plans(&mut self) {
         self.plans = StatementCache::default();
+        self.plans_by_id = FxHashMap::default();
         self.templates = TemplateCache::default();
         self.routines = Default::default();
         self.handle.forget_serial_keys();

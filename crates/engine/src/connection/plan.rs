@@ -21,7 +21,7 @@ use tenure_sql::{
 };
 use tenure_transaction::TreeId;
 
-use super::{Connection, PlanDescriptor};
+use super::{Connection, DispatchPlan, PlanDescriptor};
 use crate::sqlite::{
     Effects, ProgramUse, SCHEMA_TREE, STATISTICS_PREFIX, Statement, TableUse, VIEW_AND_TRIGGER_TREE,
 };
@@ -71,6 +71,7 @@ pub struct Plan {
     /// Equal for the plans of one statement on all connections.
     pub statement_hash: u64,
     shared_translation: OnceCell<Arc<Translation>>,
+    pub(super) dispatch_plan: OnceCell<Option<Rc<DispatchPlan>>>,
     pub(super) is_running: Cell<bool>,
     pub(super) rows_before_error: Cell<RowSet>,
 }
@@ -190,6 +191,7 @@ impl Plan {
             placement: Cell::default(),
             statement_hash: FxBuildHasher.hash_one(sql),
             shared_translation: OnceCell::new(),
+            dispatch_plan: OnceCell::new(),
             is_running: Cell::new(false),
             rows_before_error: Cell::default(),
         })

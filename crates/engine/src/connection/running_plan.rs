@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use tenure_protocol::statement::{Column, Execution, Format, Settings, TypeOid};
+use tenure_protocol::statement::{
+    Column, Description, Execution, Format, Output, Settings, TypeOid,
+};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::coroutine::report_failure;
 use tenure_runtime::limits::create_limit_error;
@@ -138,6 +140,13 @@ impl Plan {
         }
         Ok(())
     }
+}
+
+pub fn describe_plan(plan: &Plan, columns: &[Column]) -> Output {
+    Output::Description(Description {
+        parameter_types: plan.translation.describe_parameters(),
+        columns: columns.to_vec(),
+    })
 }
 
 fn apply_settings(settings: &Settings) {

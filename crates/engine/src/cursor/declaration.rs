@@ -10,9 +10,9 @@ use tenure_sql::routines::RowSet;
 use super::portal::{continue_query, create_row_limit_error, prepare_repetition};
 use super::repetition::open_stream;
 use super::row_locks::{append_locks, collect_row_locks};
-use crate::connection::{Plan, Progress, RunningPlan};
+use crate::connection::{Plan, Progress, RunningPlan, describe_plan};
 use crate::sqlite::SystemEnvironment;
-use crate::statement::output::{StartedStatement, describe_plan};
+use crate::statement::output::StartedStatement;
 use crate::statement::scope::TransactionScope;
 use crate::transaction::{
     Continuation, CursorState, CursorTables, DeclaredValues, Portal, PortalQuery, PostponedStart,

@@ -20,7 +20,7 @@ use super::repetition::open_stream;
 use super::row_locks::{append_locks, lock_next_row, write_locked_rows};
 use super::temp_rows::check_unkeyed_temp_lock;
 use crate::OutputSink;
-use crate::connection::{Connection, Progress};
+use crate::connection::{Connection, INITIAL_ROWS_CAPACITY, Progress};
 use crate::row_state::clause_state::ClauseState;
 use crate::statement::latest_snapshot_retry::validate_newer_reads;
 use crate::statement::nested::serve_query_calls;
@@ -34,8 +34,6 @@ use crate::transaction::{
 };
 use crate::workers::{PartOptions, WorkerQuery};
 
-/// Holds a typical row without growing.
-pub const INITIAL_ROWS_CAPACITY: usize = 256;
 /// A new portal keeps its connection if opening it exceeded both limits. The time alone would make each
 /// stall of the thread cost a connection.
 const MAX_CLOSED_STREAM_TIME: Duration = Duration::from_millis(5);

@@ -23,11 +23,11 @@ pub use self::prefetch::Prefetch;
 use crate::ddl::migration::Migrator;
 use crate::handoff::transfer::StagedTransactions;
 use crate::locks::Predictions;
-use crate::request::{QueuedBatch, WorkerBatch, execute_batch, execute_request};
+use crate::request::{DirectBatch, QueuedBatch, WorkerBatch, execute_batch, execute_request};
 use crate::state::{DatabaseState, SessionSlot};
 use crate::statement::high_water_marks::log_exact_marks;
 use crate::task::with_page_task;
-use crate::{Completion, DatabaseConfig, EngineError, OutputSink, initialize_sqlite};
+use crate::{Completion, DatabaseConfig, EngineError, OutputSink, RequestHost, initialize_sqlite};
 
 /// One database on one thread. Clones share it.
 #[derive(Clone)]
@@ -61,6 +61,10 @@ pub struct Statistics {
     pub executor_batch_count: u64,
     /// How many of those had parts from several executors.
     pub split_batch_count: u64,
+    /// How many statements have got their result from an executor.
+    pub executor_statement_count: u64,
+    /// How many of their runs have been checked for [`ExecutorConfig::has_shadow_mode`](crate::ExecutorConfig::has_shadow_mode).
+    pub shadowed_statement_count: u64,
 }
 
 impl Database {
@@ -145,6 +149,30 @@ impl Database {
         WorkerBatch::try_start(&self.shared, requests)
     }
 
+    /// Precedes the other ways to run the `requests` of a turn. If the writer has a backlog, it takes out the plain
+    /// statements and sends them to executors. Their sessions must differ. The result must be polled to its end.
+    pub fn try_start_direct_batch<H: RequestHost + 'static>(
+        &self,
+        requests: &mut Vec<(SessionId, Request)>,
+        create_host: impl FnOnce() -> H,
+    ) -> Option<DirectBatch> {
+        self.shared.config.executors?;
+        self.preempt_migration();
+        let (executors, context) = (&self.shared.executors, &self.shared.task_context);
+        let get_cpu_time = || context.cpu_share.get_total_time() + executors.get_cpu_time();
+        let continuing_requests = requests
+            .iter()
+            .filter(|it| it.1.state.transaction.is_some());
+        let counts = (requests.len(), continuing_requests.count());
+        (executors.backlog).record_turn(counts, std::time::Instant::now(), get_cpu_time);
+        DirectBatch::try_start(&self.shared, requests, create_host)
+    }
+
+    /// Returns whether the writer has more work than one thread could do, and so uses executors.
+    pub fn has_active_executors(&self) -> bool {
+        self.shared.executors.is_active()
+    }
+
     /// Takes the lone commits and the short autocommit writes out of `requests`, if an executor can apply them while
     /// the others run, or if they would wait for a batch that it is applying. Their sessions must differ.
     pub fn try_start_queued_batch(
@@ -152,9 +180,6 @@ impl Database {
         requests: &mut Vec<(SessionId, Request)>,
     ) -> Option<QueuedBatch> {
         self.preempt_migration();
-        let (executors, context) = (&self.shared.executors, &self.shared.task_context);
-        let get_cpu_time = || context.cpu_share.get_total_time() + executors.get_cpu_time();
-        (executors.backlog).record_turn(requests.len(), std::time::Instant::now(), get_cpu_time);
         QueuedBatch::try_start(&self.shared, requests)
     }
 
@@ -367,6 +392,8 @@ impl Database {
             worker_query_count: workers.job_count.get(),
             executor_batch_count: self.shared.executor_batch_count.get(),
             split_batch_count: self.shared.split_batch_count.get(),
+            executor_statement_count: self.shared.executor_statement_count.get(),
+            shadowed_statement_count: self.shared.shadowed_statement_count.get(),
             hit_count: store.hit_count.get() + workers.get_hit_count() + executors.get_hit_count(),
             miss_count: store.miss_count.get(),
             cached_page_count: store.cache.borrow().get_cached_page_count(),

@@ -3,9 +3,9 @@
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Description, Output, Settings, TypeOid};
 
+use crate::connection::describe_plan;
 use crate::cursor::calls::update_fetch_settings;
 use crate::ddl::outdated_definitions::{check_parameter_types, precedes_schema_change};
-use crate::statement::output::describe_plan;
 use crate::statement::preparation::prepare_plan;
 use crate::statement::scope::TransactionScope;
 use crate::statement::snapshots::try_advance_reader;

@@ -24,7 +24,7 @@ use tenure_sql::CommandTag;
 use self::command::assign_pragma;
 pub use self::command::run_command;
 pub use self::description::describe_statement;
-use crate::connection::{Connection, Plan};
+use crate::connection::{Connection, Plan, describe_plan};
 use crate::cursor::calls::{check_pending_plan, prepare_fetch};
 use crate::cursor::declaration::{
     declare_portal, encode_declared_values, is_declaration, list_cursor_tables, must_postpone_start,
@@ -45,7 +45,7 @@ use crate::statement::latest_snapshot_retry::{
     restore_original_snapshot, start_at_head_after_key_reuse,
 };
 use crate::statement::outcome::{AttemptOutcome, PlannedStatement, apply_outcome};
-use crate::statement::output::{StartedStatement, describe_plan};
+use crate::statement::output::StartedStatement;
 use crate::statement::preparation::{move_connection, prepare_at_snapshot, record_schema_read};
 use crate::statement::run_queue::{RunMeasurement, prepare_in_turn};
 use crate::statement::scope::TransactionScope;

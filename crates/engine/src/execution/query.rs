@@ -3,10 +3,8 @@
 use tenure_protocol::ConcurrencyControl;
 
 use super::Attempt;
-use crate::connection::{Connection, Progress, RunningPlan};
-use crate::cursor::portal::{
-    INITIAL_ROWS_CAPACITY, create_row_limit_error, get_max_row_count, must_lock_all_rows,
-};
+use crate::connection::{Connection, INITIAL_ROWS_CAPACITY, Progress, RunningPlan};
+use crate::cursor::portal::{create_row_limit_error, get_max_row_count, must_lock_all_rows};
 use crate::cursor::row_locks::{append_locks, write_locked_rows};
 use crate::statement::attempts::AttemptFailure;
 use crate::statement::nested::serve_query_calls;

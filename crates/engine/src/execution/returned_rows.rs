@@ -7,12 +7,11 @@ use tenure_protocol::statement::{Column, Execution, Format};
 use tenure_sql::ParameterSource;
 use tenure_sql::routines::{CallTiming, FetchedCalls};
 
-use crate::connection::{Plan, Progress, RunningPlan};
+use crate::connection::{Plan, Progress, RunningPlan, count_changes};
 use crate::cursor::calls::RowSelection;
 use crate::cursor::row_locks::write_locked_rows;
 use crate::foreign_keys::DeferredChecks;
 use crate::sqlite::{Handle, SystemEnvironment};
-use crate::statement::change_counts::count_changes;
 use crate::statement::nested::{NestedRunner, insert_copy_parts};
 use crate::statement::scope::RequestContext;
 use crate::statement::sequences::check_read_order;

@@ -142,6 +142,55 @@ pub struct DeferredChecks {
     pub(super) next_event_number: Option<usize>,
 }
 
+/// The part of [`DeferredChecks`] that a plain write uses. It can cross threads.
+#[derive(Clone)]
+pub struct KeyChecks {
+    keys: LinkedHashMap<String, KeyChanges>,
+    modes: Vec<ConstraintMode>,
+    defers_all: bool,
+    size: usize,
+    updated_children: UpdatedChildren,
+}
+
+impl DeferredChecks {
+    /// Returns whether it has no more than a small [`KeyChecks`].
+    pub fn has_only_key_checks(&self) -> bool {
+        const MAX_COPIED_SIZE: usize = 4096;
+        self.size + self.updated_children.count_rows() * size_of::<u64>() <= MAX_COPIED_SIZE
+            && self.copy_table.is_none()
+            && self.copy_start.is_none()
+            && self.copy_parts.count_parts() == 0
+            && !self.has_trigger_event()
+    }
+
+    /// Returns `None` if they are those of a new transaction.
+    pub fn copy_key_checks(&self) -> Option<Box<KeyChecks>> {
+        let is_new = self.keys.is_empty()
+            && self.modes.is_empty()
+            && !self.defers_all
+            && self.updated_children.count_rows() == 0;
+        (!is_new).then(|| {
+            Box::new(KeyChecks {
+                keys: self.keys.clone(),
+                modes: self.modes.clone(),
+                defers_all: self.defers_all,
+                size: self.size,
+                updated_children: self.updated_children.clone(),
+            })
+        })
+    }
+
+    pub fn set_key_checks(&mut self, checks: KeyChecks) {
+        KeyChecks {
+            keys: self.keys,
+            modes: self.modes,
+            defers_all: self.defers_all,
+            size: self.size,
+            updated_children: self.updated_children,
+        } = checks;
+    }
+}
+
 /// A savepoint of [`DeferredChecks`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DeferredPosition {

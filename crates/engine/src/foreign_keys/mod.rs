@@ -21,7 +21,7 @@ mod queue;
 mod updated_children;
 
 pub use self::copy_events::CopyStart;
-pub use self::deferred::{DeferredChecks, DeferredPosition, KeyChecker, KeyDescription};
+pub use self::deferred::{DeferredChecks, DeferredPosition, KeyChecker, KeyChecks, KeyDescription};
 pub use self::deferred_triggers::TRIGGER_INDEX;
 pub use self::memory_charge::MemoryCharge;
 pub use self::queue::{CheckKind, ChildWrite, Event, EventQueue, NextEvent, Violation};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use hashlink::LinkedHashSet;
 use tenure_pages::PageMiss;
 use tenure_protocol::Lsn;
@@ -214,6 +214,20 @@ impl Database {
             self.compile_statements(connection, statements, async || None)
                 .await;
         }
+    }
+
+    /// Compiles `statement` on an idle connection, unless that would wait. Tests use it to reach the direct path.
+    pub fn try_compile_statement(&self, statement: &HotStatement) {
+        let Some(mut connection) = self.shared.take_idle_connection(PragmaSet::default()) else {
+            return;
+        };
+        let mut task = self.create_task();
+        task.usage.can_yield = false;
+        task.set_miss_deferral(true);
+        connection.view.open_snapshot();
+        let (sql, types) = (&statement.sql, &statement.parameter_types);
+        (connection.prepare_plan(&task, sql, types, &Default::default())).now_or_never();
+        self.shared.return_connection(connection);
     }
 
     /// Compiles `statements` from the last to the first, and gives `connection` to the pool.

@@ -25,13 +25,10 @@ use tenure_transaction::{
 use super::commit_batch::{is_commit, run_commits};
 use crate::Completion;
 use crate::commit::{CommitBatch, MAX_BATCH_BUFFER_SIZE};
-use crate::connection::{Connection, Plan, Progress, RunningPlan};
-use crate::cursor::portal::INITIAL_ROWS_CAPACITY;
+use crate::connection::{Connection, Plan};
 use crate::sequences::{SequenceHighWaterMarks, StatementSequences};
 use crate::sqlite::{KeyLookup, TreeAccess};
 use crate::state::{DatabaseState, PendingCommit};
-use crate::statement::change_counts::count_changes;
-use crate::statement::output::describe_plan;
 use crate::statement::sequences::enable_sequences;
 use crate::task::Task;
 use crate::transaction::get_write_mode;
@@ -194,6 +191,7 @@ pub fn find_execution<'a>(
         && execution.row_limit.is_none()
         && execution.get_size() <= MAX_DATA_SIZE
         && !shared.sessions.borrow().contains_key(&session)
+        && !shared.returned_values.borrow().contains_key(&session)
         && !shared.get_locks().has_suspended_step(session))
     .then_some(execution)
 }
@@ -377,31 +375,16 @@ pub fn execute_plan(
     execution: &Execution,
 ) -> Result<Vec<Output>, SqlError> {
     let initial_change_count = task.environment.state.get().total_change_count;
-    let (mut outputs, mut rows, mut row_count) = (Vec::with_capacity(2), Vec::new(), 0);
-    let progress = count_changes(&connection.handle, task, plan.is_row_change(), || {
-        let mut running_plan = RunningPlan::start(plan.clone(), execution)?;
-        if execution.result_types.is_none() {
-            outputs.push(describe_plan(plan, &running_plan.get_columns()));
-        }
-        if !plan.columns.is_empty() {
-            rows.reserve(INITIAL_ROWS_CAPACITY);
-        }
-        running_plan.write_rows(&mut rows, MAX_DATA_SIZE, &mut row_count, u64::MAX)
-    })?;
+    let mut outputs = Vec::with_capacity(2);
+    plan.execute_to_end((connection, task), execution, MAX_DATA_SIZE, &mut outputs)?;
     let state = task.environment.state.get();
     // A virtual table postpones some of its indirect changes, which would count for another session.
     let has_indirect_changes =
         state.total_change_count != initial_change_count.wrapping_add(state.change_count);
-    if progress != Progress::Done || plan.is_row_change() && has_indirect_changes {
-        return Err(create_stop_error());
-    } else if plan.is_row_change() {
-        row_count = state.change_count;
+    match plan.is_row_change() && has_indirect_changes {
+        true => Err(create_stop_error()),
+        false => Ok(outputs),
     }
-    if !rows.is_empty() {
-        outputs.push(Output::Rows(rows.into()));
-    }
-    outputs.push(Output::Done { row_count });
-    Ok(outputs)
 }
 
 /// Collects the writes of a batch, and stops at one for which a statement would wait.

@@ -1,5 +1,6 @@
 //! Runs the steps of a request, and ends transactions.
 //!
+//! - `direct` runs the plain statements of a writer with a backlog on executors.
 //! - `worker_batch`, `batch` and `commit_batch` run the short requests of several sessions together.
 //! - `queued_batch` adds the commits of many requests to the commit queue at once.
 //! - `running` takes a session out of the table, and runs the steps of its request in order.
@@ -10,6 +11,7 @@
 mod batch;
 mod commit;
 mod commit_batch;
+mod direct;
 mod notifications;
 mod queued_batch;
 pub mod reordering;
@@ -20,6 +22,7 @@ mod step;
 mod worker_batch;
 
 pub use self::batch::{execute_batch, may_join_batch};
+pub use self::direct::DirectBatch;
 pub use self::queued_batch::{BatchOutcome, QueuedBatch};
 pub use self::running::execute_request;
 pub use self::worker_batch::WorkerBatch;

@@ -15,10 +15,11 @@ use super::step::{StepPhase, run_step};
 use crate::cursor::portal::get_max_row_count;
 use crate::handoff::pause::finish_pause;
 use crate::locks::{LockWaiter, wait_for_resumptions};
+use crate::sequences::StatementSequences;
 use crate::state::{DatabaseState, Session, SessionSlot};
 use crate::statement::observation::{RequestObservation, can_observe_data};
 use crate::statement::output::OutputBuffer;
-use crate::statement::scope::RequestContext;
+use crate::statement::scope::{RequestContext, TransactionScope};
 use crate::task::Task;
 use crate::transaction::Transaction;
 use crate::{Completion, OutputSink};
@@ -76,6 +77,13 @@ fn measure_step(step: &Step) -> usize {
     }
 }
 
+/// The session before a step.
+#[derive(Clone, Copy)]
+pub(super) struct StepStart {
+    pub was_in_transaction: bool,
+    state: SessionState,
+}
+
 pub struct RunningRequest<'a> {
     context: RequestContext<'a>,
     session: Session,
@@ -94,6 +102,7 @@ impl<'a> RunningRequest<'a> {
         id: SessionId,
         request: &Request,
     ) -> Result<Option<Self>, SqlError> {
+        let returned_values = shared.take_returned_values(id);
         if shared.is_closed.get() {
             return Err(SqlError::new(
                 SqlState::CANNOT_CONNECT_NOW,
@@ -105,6 +114,9 @@ impl<'a> RunningRequest<'a> {
         let task = Rc::new(Task::new(shared.task_context.clone(), request.state));
         task.environment.session.set(Some(id));
         task.environment.process_id.set(id.get_process_id());
+        if let Some(values) = returned_values {
+            (task.environment.sequences).replace(Some(StatementSequences::resume(id, values)));
+        }
         task.ignores_size_limit.set(id.gateway == Revision::ZERO);
         let session = match shared.sessions.borrow_mut().entry(id) {
             Entry::Vacant(entry) => {
@@ -169,6 +181,35 @@ impl<'a> RunningRequest<'a> {
 
     pub fn get_transaction(&mut self) -> &mut Transaction {
         (self.session.transaction.as_mut()).expect("the request commits a transaction")
+    }
+
+    pub(super) fn get_context(&self) -> &RequestContext<'a> {
+        &self.context
+    }
+
+    /// For the direct path, on which the session also has the transaction of an autocommit statement.
+    pub(super) fn set_transaction(&mut self, transaction: Transaction) {
+        self.session.transaction = Some(Box::new(transaction));
+        if !self.get_transaction().is_autocommit {
+            let readiness = self.session.get_transfer_readiness();
+            self.context.task.progress.transfer_readiness.set(readiness);
+        }
+    }
+
+    /// For the last step of a request whose session has a transaction.
+    pub(super) fn get_scope(&mut self) -> TransactionScope<'_> {
+        TransactionScope {
+            context: &self.context,
+            transaction: (self.session.transaction.as_mut()).expect("the step has a transaction"),
+            connection: &mut self.session.connection,
+            advisory_locks: &mut self.session.advisory_locks,
+            later_steps: &[],
+        }
+    }
+
+    /// Keeps its drop from aborting the session's transaction.
+    pub(super) fn mark_finished(&mut self) {
+        self.is_finished = true;
     }
 
     /// Follows the commit of its transaction by a batch.
@@ -280,29 +321,12 @@ impl<'a> RunningRequest<'a> {
         phase: StepPhase,
         outputs: &mut OutputBuffer<'_, impl OutputSink>,
     ) -> Result<bool, SqlError> {
-        let (context @ RequestContext { shared, task, .. }, step) =
-            (&self.context, &request.steps[index]);
-        let was_in_transaction = self.session.transaction.is_some();
-        let opens_cursor =
-            matches!(step, Step::Execute(it) if get_max_row_count(it.row_limit) < u64::MAX);
-        (task.progress.transfer_readiness).set(
-            (self.session.get_transfer_readiness()).with_cursor(opens_cursor && was_in_transaction),
-        );
-        let mut result = outputs.flush(task, &shared.store).await;
-        let (output_position, state) = (outputs.get_position(), task.environment.state.get());
-        result = result
-            .and_then(|()| task.start_step(request.timeouts.statement_ms))
-            .and_then(|()| context.suspend_if_frozen());
-        // A gateway keeps no output of a step that it sends again.
-        (task.progress.has_irreversible_effect)
-            .set(std::mem::take(&mut self.has_output_of_deferred_work));
-        if !was_in_transaction {
-            task.environment
-                .set_transaction_time(matches!(step, Step::Begin(_)));
-            if let (Step::Begin(_), Some(next_step)) = (step, request.steps.get(index + 1)) {
-                task.environment.subtract_transaction_age(next_step);
-            }
-        }
+        let step = &request.steps[index];
+        self.update_transfer_readiness(step);
+        let flush_result = (outputs.flush(&self.context.task, &self.context.shared.store)).await;
+        let output_position = outputs.get_position();
+        let (start, start_result) = self.start_step(request, index);
+        let (context, mut result) = (&self.context, flush_result.and(start_result));
         if result.is_ok() {
             result = run_step(
                 context,
@@ -312,21 +336,78 @@ impl<'a> RunningRequest<'a> {
             )
             .await;
         }
-        if task.progress.has_irreversible_effect.get()
+        if context.task.progress.has_irreversible_effect.get()
             && result.as_ref().is_err_and(is_suspension_error)
         {
             // Running it again would repeat its effect.
             self.end_transaction();
             let message = "a handoff interrupted a statement that could not be undone";
             return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message));
+        } else if self.is_step_undone(&result) {
+            outputs.truncate(output_position);
+        } else if result.is_ok() && phase == StepPhase::DeferredWork {
+            context.waiter.finish_step(context.get_locks(), None);
+            self.has_output_of_deferred_work = outputs.get_position() > output_position;
+            context.task.control.keep_deadline();
+            return Ok(true);
         }
-        let is_undone = result.as_ref().is_err_and(is_suspension_error)
-            && task.control.get_interrupt().is_some();
+        self.finish_step(step, start, result)
+    }
+
+    fn update_transfer_readiness(&self, step: &Step) {
+        let opens_cursor = self.session.transaction.is_some()
+            && matches!(step, Step::Execute(it) if get_max_row_count(it.row_limit) < u64::MAX);
+        let readiness = self
+            .session
+            .get_transfer_readiness()
+            .with_cursor(opens_cursor);
+        self.context.task.progress.transfer_readiness.set(readiness);
+    }
+
+    /// The step at `index` may run unless the result is an error. [`Self::finish_step`] must follow in either case.
+    pub(super) fn start_step(
+        &mut self,
+        request: &Request,
+        index: usize,
+    ) -> (StepStart, Result<(), SqlError>) {
+        let (task, step) = (&self.context.task, &request.steps[index]);
+        let start = StepStart {
+            was_in_transaction: self.session.transaction.is_some(),
+            state: task.environment.state.get(),
+        };
+        let result = (task.start_step(request.timeouts.statement_ms))
+            .and_then(|()| self.context.suspend_if_frozen());
+        // A gateway keeps no output of a step that it sends again.
+        (task.progress.has_irreversible_effect)
+            .set(std::mem::take(&mut self.has_output_of_deferred_work));
+        if !start.was_in_transaction {
+            task.environment
+                .set_transaction_time(matches!(step, Step::Begin(_)));
+            if let (Step::Begin(_), Some(next_step)) = (step, request.steps.get(index + 1)) {
+                task.environment.subtract_transaction_age(next_step);
+            }
+        }
+        (start, result)
+    }
+
+    fn is_step_undone(&self, result: &Result<(), SqlError>) -> bool {
+        result.as_ref().is_err_and(is_suspension_error)
+            && self.context.task.control.get_interrupt().is_some()
+    }
+
+    /// Returns false if a freeze has suspended `step`, which has ended with `result`.
+    pub(super) fn finish_step(
+        &mut self,
+        step: &Step,
+        start: StepStart,
+        mut result: Result<(), SqlError>,
+    ) -> Result<bool, SqlError> {
+        let (context, task) = (&self.context, &self.context.task);
+        let is_undone = self.is_step_undone(&result);
         // A cancel or an abort that followed the freeze takes precedence.
         let is_suspended = is_undone && task.control.get_interrupt() == Some(Interrupt::Suspend);
         if is_undone {
-            outputs.truncate(output_position);
-            task.environment.state.set(state);
+            task.environment.state.set(start.state);
             result = if is_suspended {
                 Ok(())
             } else {
@@ -337,18 +418,12 @@ impl<'a> RunningRequest<'a> {
             .waiter
             .finish_step(context.get_locks(), is_suspended.then_some(step));
         if result.is_ok() && !is_suspended {
-            if phase == StepPhase::DeferredWork {
-                self.has_output_of_deferred_work = outputs.get_position() > output_position;
-                task.control.keep_deadline();
-                return Ok(true);
-            }
             self.observation.add_step(context, &self.session, step);
         }
+        let is_last_step = matches!(step, Step::Commit | Step::Rollback);
         match &mut self.session.transaction {
-            _ if is_suspended && was_in_transaction => {}
-            Some(transaction)
-                if !is_suspended && !matches!(step, Step::Commit | Step::Rollback) =>
-            {
+            _ if is_suspended && start.was_in_transaction => {}
+            Some(transaction) if !is_suspended && !is_last_step && !transaction.is_autocommit => {
                 transaction.step_count = transaction.step_count.wrapping_add(1);
             }
             _ => self.end_transaction(),
@@ -379,7 +454,7 @@ impl<'a> RunningRequest<'a> {
         is_shared.then(|| context.shared.get_schema_id(version.schema_lsn))
     }
 
-    fn finish(
+    pub(super) fn finish(
         &mut self,
         result: Result<Option<usize>, SqlError>,
         outputs: Vec<Output>,

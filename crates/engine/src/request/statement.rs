@@ -6,6 +6,7 @@ use tenure_runtime::task::is_suspension_error;
 
 use super::commit::{CommitOutcome, commit_transaction};
 use crate::OutputSink;
+use crate::connection::describe_plan;
 use crate::cursor::calls::find_pending_execution;
 use crate::cursor::portal::{
     check_origin, fetch_rows, get_max_row_count, keep_new_portal, send_rows,
@@ -16,7 +17,7 @@ use crate::cursor::temp_rows::check_unkeyed_temp_lock;
 use crate::ddl::oids::log_oid_floor;
 use crate::execution::start_statement;
 use crate::statement::attempts::{AttemptFailure, Attempts};
-use crate::statement::output::{OutputBuffer, StartedStatement, describe_plan};
+use crate::statement::output::{OutputBuffer, StartedStatement};
 use crate::statement::scope::TransactionScope;
 use crate::statement::sequences::{finish_sequence_use, resume_sequence_use};
 use crate::statement::snapshots::has_inconsistent_reads;

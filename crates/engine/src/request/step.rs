@@ -34,30 +34,15 @@ pub async fn run_step(
     (step, phase, later_steps): (&Step, StepPhase, &[Step]),
     outputs: &mut OutputBuffer<'_, impl OutputSink>,
 ) -> Result<(), SqlError> {
-    let (shared, mut own_transaction) = (context.shared, None);
-    let create_transaction = || {
-        let isolation = context.task.environment.state.get().isolation.get_level();
-        Transaction::new(
-            shared.create_state_id(),
-            isolation,
-            shared.concurrency_control.get(),
-        )
-    };
+    let mut own_transaction = None;
     let is_first_step = session.transaction.is_none();
     if is_first_step && matches!(step, Step::DiscardTempObjects) {
         session.discard_temp_objects();
     }
     let transaction = match (&mut session.transaction, step) {
         (Some(transaction), _) => transaction,
-        (slot, Step::Begin(mode)) => slot.insert(Box::new(Transaction {
-            is_read_only: *mode == TransactionMode::ReadOnly || context.task.is_login_read_only,
-            ..create_transaction()
-        })),
-        _ => own_transaction.insert(Transaction {
-            is_autocommit: true,
-            is_read_only: context.task.is_login_read_only,
-            ..create_transaction()
-        }),
+        (slot, Step::Begin(mode)) => slot.insert(create_transaction(context, Some(*mode)).into()),
+        _ => own_transaction.insert(create_transaction(context, None)),
     };
     let scope = &mut TransactionScope {
         context,
@@ -122,15 +107,35 @@ pub async fn run_step(
         result = result.and(Err(error));
     }
     if !scope.transaction.is_autocommit {
-        scope.release_connection();
-        if scope.transaction.has_statement_snapshots() && scope.transaction.page_writes.is_none() {
-            scope.transaction.snapshot = None;
-        }
-        (scope.transaction).reserve_memory(&context.task.context.memory_account);
+        finish_transaction_step(scope);
     } else if !context.task.progress.is_writing.get() || result.is_err() {
         scope.transaction.log_reads(context.get_locks());
     }
     result
+}
+
+/// Returns the transaction of a `BEGIN` with `mode`, or else that of an autocommit statement.
+pub fn create_transaction(
+    context: &RequestContext<'_>,
+    mode: Option<TransactionMode>,
+) -> Transaction {
+    let RequestContext { shared, task, .. } = context;
+    let isolation = task.environment.state.get().isolation.get_level();
+    let control = shared.concurrency_control.get();
+    Transaction {
+        is_autocommit: mode.is_none(),
+        is_read_only: mode == Some(TransactionMode::ReadOnly) || task.is_login_read_only,
+        ..Transaction::new(shared.create_state_id(), isolation, control)
+    }
+}
+
+/// Gives up what a transaction does not need between its steps, and counts the memory of the rest.
+pub fn finish_transaction_step(scope: &mut TransactionScope<'_>) {
+    scope.release_connection();
+    if scope.transaction.has_statement_snapshots() && scope.transaction.page_writes.is_none() {
+        scope.transaction.snapshot = None;
+    }
+    (scope.transaction).reserve_memory(&scope.context.task.context.memory_account);
 }
 
 async fn run_control_step(

@@ -101,6 +101,15 @@ impl Counters {
             .any(|table| !self.counters[table].is_logged())
     }
 
+    /// Like [`Self::has_unlogged_value`], but ignores the values after `value` of the counter with `version`.
+    pub(super) fn is_value_unlogged(&self, version: u64, value: Option<i64>) -> bool {
+        let mut counters = self.due_tables.iter().map(|table| &self.counters[table]);
+        match counters.clone().find(|it| it.version == version).zip(value) {
+            Some((counter, value)) => counter.mark < Some(value),
+            None => counters.any(|it| it.mark.is_none()),
+        }
+    }
+
     pub fn list_due_marks(&self) -> SequenceHighWaterMarks {
         let mut marks = SequenceHighWaterMarks::default();
         (self.due_tables.iter()).for_each(|table| marks.add_mark(table, &self.counters[table]));

@@ -280,6 +280,15 @@ impl StatementSequences {
         value.filter(|_| row.is_some() || changes.has_counter_id(counters, id.counter_id))
     }
 
+    /// Clears `has_unlogged_value` if the log now has a mark above each value that the attempt has taken, and returns it.
+    pub fn refresh_unlogged_state(&mut self, sequences: &mut Sequences) -> bool {
+        let is_unlogged = |it: &SequenceUse| {
+            (sequences.counters).is_value_unlogged(it.usage.counter_version, it.current_value)
+        };
+        self.has_unlogged_value = self.has_unlogged_value && self.uses.iter().any(is_unlogged);
+        self.has_unlogged_value
+    }
+
     pub fn undo_attempt(&mut self) {
         self.read_order = ReadOrder::default();
         self.last_sequence = None;

@@ -50,6 +50,7 @@ pub use page_snapshots::StatementSnapshot;
 pub use pragma::{PragmaAssignment, check_pragma_change, format_pragma_changes};
 pub use routine_hook::RawSubtransaction;
 pub use rows::read_rows;
+pub use sequence_hook::prepare_ids;
 pub use statement::{ConflictAction, ProgramUse, Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};
 pub use temp_file::{TempFile, TempSpace};

@@ -2,12 +2,13 @@
 
 use std::ffi::{CStr, c_char, c_int};
 
+use tenure_protocol::SessionId;
 use tenure_runtime::coroutine::{record_work, report_failure};
 use tenure_sql::schema::Namespace;
 use tenure_transaction::{Key, LockMode, LockRequest, TreeId};
 
 use crate::sequences::{SequenceRow, StatementSequences, find_free_rowid};
-use crate::task::{Task, with_current_task};
+use crate::task::{IdDemand, IdSupply, PreparedIds, Task, with_current_task};
 
 /// The cost of one id and of SQLite's search for it, in the unit of [`record_work`].
 const ID_COST: usize = 256;
@@ -25,6 +26,62 @@ fn with_statement<T>(
             (statement.as_mut()).filter(|it| !it.redefined_namespaces.contains(&namespace))?;
         Some(function(task, statement, namespace))
     })?
+}
+
+/// Returns `None` unless the statement runs on an executor, where it has only the main database.
+fn with_id_supply<T>(function: impl FnOnce(&Task, &mut IdSupply) -> T) -> Option<T> {
+    with_current_task(|task| {
+        Some(function(
+            task,
+            task.environment.id_supply.borrow_mut().as_mut()?,
+        ))
+    })?
+}
+
+/// Takes the ids of a statement that will run on an executor. Returns `None` if only its run could tell them.
+pub fn prepare_ids(task: &Task, demand: &IdDemand) -> Option<PreparedIds> {
+    let (tree, namespace) = (demand.table, Namespace::Main);
+    let mut statement = task.environment.sequences.borrow_mut();
+    let statement =
+        (statement.as_mut()).filter(|it| !is_table_outdated(task, it, namespace, tree))?;
+    let is_taken = create_rowid_probe(task, statement, namespace, tree);
+    let (mut ids, mut follows_taken_rowid) = (Vec::with_capacity(demand.count), false);
+    if let Some(table) = &demand.counter {
+        let sequences = &mut task.context.sequences.borrow_mut();
+        let row = SequenceRow {
+            namespace,
+            table,
+            stored_value: 0,
+        };
+        statement.has_counter(sequences, row).then_some(())?;
+        for _ in 0..demand.count {
+            ids.push(statement.take_value(sequences, row, (0, i64::MAX), &is_taken)?);
+        }
+    } else {
+        let mut rowid = *task.context.last_rowids.borrow().get(&tree)?;
+        for _ in 0..demand.count {
+            rowid = find_free_rowid(rowid.checked_add(1)?, &is_taken);
+            reserve_rowid(task, statement.session, tree, rowid);
+            ids.push(rowid);
+        }
+        follows_taken_rowid = is_taken(ids.first()?.checked_sub(1)?);
+    }
+    Some(PreparedIds {
+        table: tree,
+        ids,
+        follows_taken_rowid,
+    })
+}
+
+/// Follows the choice of `rowid` in a table of the main database without a sequence.
+fn reserve_rowid(task: &Task, session: SessionId, tree: TreeId, rowid: i64) {
+    let locks = &task.context.locks;
+    task.context.last_rowids.borrow_mut().insert(tree, rowid);
+    // Otherwise a yield before the write would let another statement choose the same rowid.
+    if task.usage.can_yield && !locks.holds_database_lock(session, true) {
+        let request = LockRequest::for_key(tree, tree, Key::from_rowid(rowid), LockMode::Write);
+        locks.try_acquire(session, &request);
+    }
 }
 
 /// Returns whether the table has been rewritten since the snapshot. The insert is then about to be undone, and
@@ -73,21 +130,13 @@ extern "C" fn tenure_choose_rowid(database_index: c_int, root_page: u32, next_ro
             next_rowid,
             create_rowid_probe(task, statement, namespace, tree),
         );
-        let (locks, session) = (&task.context.locks, statement.session);
-        // Otherwise a yield before the write would let another statement choose the same rowid.
-        if namespace == Namespace::Main
-            && task.usage.can_yield
-            && !locks.holds_database_lock(session, true)
-        {
-            let key = Key::from_rowid(rowid);
-            locks.try_acquire(
-                session,
-                &LockRequest::for_key(tree, tree, key, LockMode::Write),
-            );
+        if namespace == Namespace::Main {
+            reserve_rowid(task, statement.session, tree, rowid);
         }
         rowid
     });
-    rowid.unwrap_or(next_rowid)
+    (rowid.or_else(|| with_id_supply(|_, it| it.take_rowid(tree, next_rowid))))
+        .unwrap_or(next_rowid)
 }
 
 /// Returns whether SQLite need not read the row of `table` in `sqlite_sequence`, and can pass 0 as its value.
@@ -107,7 +156,8 @@ unsafe extern "C" fn tenure_has_counter(database_index: c_int, table: *const c_c
         namespace == Namespace::Main
             && statement.has_counter(&mut task.context.sequences.borrow_mut(), row)
     });
-    (has_counter == Some(true)).into()
+    // The writer's thread prepares ids only from a counter.
+    (has_counter.or_else(|| with_id_supply(|_, _| true)) == Some(true)).into()
 }
 
 /// Returns the next id of a table with a sequence, 0 if SQLite must generate it, or -1 for a failure.
@@ -152,7 +202,12 @@ unsafe extern "C" fn tenure_generate_id(
         let largest_id = if ignores_rows { 0 } else { largest_id };
         statement.take_value(sequences, row, (largest_id, i64::MAX), is_taken)
     });
-    id.map_or(0, |id| id.unwrap_or(-1))
+    let take_prepared_id = |task: &Task, supply: &mut IdSupply| {
+        let ignores_rows = is_repeated == 0 && has_serial_key(task, Namespace::Main, table);
+        (supply.take_value(tree, table, (!ignores_rows).then_some(largest_id)))
+            .or(largest_id.max(0).checked_add(1))
+    };
+    (id.or_else(|| with_id_supply(take_prepared_id))).map_or(0, |id| id.unwrap_or(-1))
 }
 
 /// Reports the `id` of a row that has passed its constraints. Returns whether SQLite must store it in
@@ -184,5 +239,11 @@ unsafe extern "C" fn tenure_record_id(
         }
         namespace == Namespace::Temp && statement.recorded_tables.strong_count() == 0
     });
-    (is_stored != Some(false)).into()
+    let check_id = |task: &Task, supply: &mut IdSupply| {
+        if !has_serial_key(task, Namespace::Main, table) {
+            supply.check_inserted_id(TreeId(root_page), id);
+        }
+        false
+    };
+    (is_stored.or_else(|| with_id_supply(check_id)) != Some(false)).into()
 }

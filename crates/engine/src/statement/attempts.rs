@@ -136,7 +136,6 @@ impl Attempts {
             task.environment.nested.borrow_mut().has_slept = false;
             task.progress.restart_attempt();
             task.check_interrupt()?;
-            context.shared.restart_count.update(|count| count + 1);
         }
         Ok(())
     }
@@ -149,6 +148,8 @@ impl Attempts {
     ) -> Result<(), SqlError> {
         self.undo_attempt(scope, &failure)?;
         let (context, task) = (scope.context, &scope.context.task);
+        let is_restart = !matches!(failure, AttemptFailure::Error(_));
+        (context.shared.restart_count).update(|count| count + u64::from(is_restart));
         match failure {
             AttemptFailure::Error(error) => Err(error),
             AttemptFailure::IndexChange(target) => {

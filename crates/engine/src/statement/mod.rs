@@ -13,7 +13,6 @@
 pub mod admission;
 pub mod advisory;
 pub mod attempts;
-pub mod change_counts;
 pub mod exclusive;
 pub mod high_water_marks;
 pub mod latest_snapshot_retry;

@@ -2,12 +2,11 @@
 
 use bytes::Bytes;
 use tenure_pages::PageStore;
-use tenure_protocol::statement::{Column, Description, Output};
+use tenure_protocol::statement::Output;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::task::{Interrupt, create_suspension_error};
 
 use crate::OutputSink;
-use crate::connection::Plan;
 use crate::task::Task;
 use crate::transaction::Portal;
 
@@ -122,11 +121,4 @@ impl<'a, S: OutputSink> OutputBuffer<'a, S> {
             None => task.check_interrupt(),
         }
     }
-}
-
-pub fn describe_plan(plan: &Plan, columns: &[Column]) -> Output {
-    Output::Description(Description {
-        parameter_types: plan.translation.describe_parameters(),
-        columns: columns.to_vec(),
-    })
 }

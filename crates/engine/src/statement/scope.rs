@@ -300,6 +300,7 @@ impl TransactionScope<'_> {
             records_catalog_use: true,
             is_query,
             can_restart: true,
+            is_replay: false,
             isolation: transaction.isolation,
             can_refresh: transaction.has_statement_snapshots() || transaction.is_serializable(),
         }
@@ -415,8 +416,32 @@ impl TransactionScope<'_> {
         (result, outcome)
     }
 
+    /// Like [`Self::run_with_access`], for the calls that a statement has made on an executor.
+    pub fn replay_access(
+        &mut self,
+        mut options: AccessOptions,
+        replay: impl FnOnce(&StatementAccess<'_>) -> Result<(), SqlError>,
+    ) -> (Result<(), SqlError>, AccessOutcome) {
+        let (context, transaction) = (self.context, &mut *self.transaction);
+        context.task.progress.count_access();
+        options.is_replay = true;
+        let access = StatementAccess::new(
+            &context.task,
+            &context.waiter,
+            context.session,
+            options,
+            std::mem::take(&mut transaction.buffer),
+            (&transaction.page_rows, &transaction.read_tables),
+            None,
+        );
+        let result = replay(&access);
+        let (buffer, mut outcome) = access.finish();
+        self.end_access(options, buffer, &mut outcome, result.as_ref().err());
+        (result, outcome)
+    }
+
     /// Returns `buffer` to the transaction, after [`StatementAccess::finish`]. `error` has ended that access.
-    pub fn end_access(
+    pub(super) fn end_access(
         &mut self,
         options: AccessOptions,
         buffer: WriteBuffer,

@@ -37,6 +37,17 @@ pub fn resume_sequence_use(context: &RequestContext<'_>) {
     }
 }
 
+/// Ends a statement that the direct path has undone. If `is_restarted`, the session's next request gets the values that
+/// could not return to their counters.
+pub fn return_sequence_values(context: &RequestContext<'_>, is_restarted: bool) {
+    if let Some(statement) = context.task.environment.sequences.take()
+        && let Some(values) = statement.release_values(&mut context.get_sequences())
+        && is_restarted
+    {
+        (context.shared.returned_values.borrow_mut()).insert(context.session, values);
+    }
+}
+
 /// Follows an attempt that must run again. The statement's locks start at `first_position`.
 pub fn undo_sequence_use(context: &RequestContext<'_>, first_position: LockPosition) {
     let Some(statement) = &mut *context.task.environment.sequences.borrow_mut() else {
@@ -240,37 +251,45 @@ pub async fn finish_sequence_use<T>(
     result: Result<T, SqlError>,
 ) -> Result<T, SqlError> {
     let (context, task) = (scope.context, &scope.context.task);
-    let is_suspended = result.as_ref().is_err_and(is_suspension_error);
-    let mut log_result = Ok(());
-    if !is_suspended && task.environment.sequences.borrow().is_some() {
-        // Even an error may show a value.
-        task.progress.has_irreversible_effect.set(true);
-        log_result = log_statement_marks(scope).await;
-    } else if is_suspended {
-        let position = (context.get_locks().get_table()).get_statement_position(context.session);
-        undo_sequence_use(context, position);
+    if result.as_ref().is_err_and(is_suspension_error) {
+        suspend_sequence_use(scope);
+        return result;
+    } else if task.environment.sequences.borrow().is_none() {
+        return result;
     }
-    let Some(statement) = task.environment.sequences.take() else {
-        return result;
-    };
-    if is_suspended {
-        let mut sequences = context.get_sequences();
-        // Ids that are taken under the lock on the database must commit in order.
-        if let Some(values) = statement.release_values(&mut sequences)
-            && scope.transaction.mode != ConcurrencyControl::Lock
-        {
-            sequences.keep_suspended_values(context.session, values);
-        }
-        return result;
-    } else if let Err(error) = log_result {
+    // Even an error may show a value.
+    task.progress.has_irreversible_effect.set(true);
+    if let Err(error) = log_statement_marks(scope).await {
+        task.environment.sequences.take();
         return result.and(Err(error));
     }
-    let state = task.environment.state.get();
-    let sequence_use_count =
-        statement.keep_current_values(&mut context.get_sequences(), state.sequence_use_count);
-    task.environment.state.set(SessionState {
-        sequence_use_count,
-        ..state
-    });
+    keep_current_values(context);
     result
+}
+
+/// Ends a statement that a freeze has undone.
+pub fn suspend_sequence_use(scope: &TransactionScope<'_>) {
+    let context = scope.context;
+    let position = (context.get_locks().get_table()).get_statement_position(context.session);
+    undo_sequence_use(context, position);
+    let mut sequences = context.get_sequences();
+    // Ids that are taken under the lock on the database must commit in order.
+    if let Some(statement) = context.task.environment.sequences.take()
+        && let Some(values) = statement.release_values(&mut sequences)
+        && scope.transaction.mode != ConcurrencyControl::Lock
+    {
+        sequences.keep_suspended_values(context.session, values);
+    }
+}
+
+/// Ends any other statement, once its values are logged.
+pub fn keep_current_values(context: &RequestContext<'_>) {
+    let environment = &context.task.environment;
+    if let Some(statement) = environment.sequences.take() {
+        let (state, sequences) = (environment.state.get(), &mut context.get_sequences());
+        environment.state.set(SessionState {
+            sequence_use_count: statement.keep_current_values(sequences, state.sequence_use_count),
+            ..state
+        });
+    }
 }

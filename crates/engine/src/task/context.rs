@@ -5,6 +5,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
+use rustc_hash::FxHashMap;
 use tenure_pages::Storage;
 use tenure_runtime::cpu_share::CpuShare;
 use tenure_runtime::memory::{MemoryAccount, SqliteAccount};
@@ -12,6 +13,7 @@ use tenure_runtime::run_queue::RunQueues;
 use tenure_runtime::spill_file::SpillSpace;
 use tenure_runtime::stall_budget::StallBudget;
 use tenure_sql::{OidHighWaterMark, TempOidCounter};
+use tenure_transaction::TreeId;
 use tokio::sync::Semaphore;
 
 use crate::DatabaseConfig;
@@ -24,6 +26,8 @@ pub struct TaskContext {
     pub storage: Option<Weak<dyn Storage>>,
     pub locks: Locks,
     pub sequences: RefCell<Sequences>,
+    /// The last plain rowid that was chosen in each table, above which the next is probably free.
+    pub last_rowids: RefCell<FxHashMap<TreeId, i64>>,
     pub row_trackers: RowTrackers,
     pub cpu_share: CpuShare,
     pub stall_budget: StallBudget,
@@ -80,6 +84,7 @@ impl TaskContext {
             temp_oid_counter: TempOidCounter::new(config.writer.0),
             locks: Locks::new(&memory_account),
             sequences: RefCell::default(),
+            last_rowids: RefCell::default(),
             row_trackers: RowTrackers::default(),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),

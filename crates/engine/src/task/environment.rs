@@ -12,8 +12,8 @@ use tenure_sql::schema::CatalogCache;
 use tenure_sql::settings::TRANSACTION_AGE_ENTRY;
 use tenure_transaction::ChannelActions;
 
-use super::StepInputs;
 use super::nested::NestedRecord;
+use super::{IdSupply, StepInputs};
 use crate::sequences::StatementSequences;
 use crate::sqlite::{Handle, PreparedIndexChange};
 
@@ -43,6 +43,8 @@ pub struct StatementEnvironment {
     pub own_catalog: RefCell<Option<(CatalogCache, Arc<dyn SystemCatalog>)>>,
     /// Present from the first attempt of a write until its statement ends.
     pub sequences: RefCell<Option<StatementSequences>>,
+    /// Present on an executor, instead of `sequences`.
+    pub id_supply: RefCell<Option<IdSupply>>,
     /// Present while a `CREATE INDEX` or `DROP INDEX` that has prepared its work excludes other commits.
     pub index_change: RefCell<Option<Weak<dyn PreparedIndexChange>>>,
     /// The transaction's, while a write runs.

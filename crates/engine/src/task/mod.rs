@@ -12,6 +12,7 @@ mod misses;
 mod nested;
 mod page_access;
 mod placement;
+mod prepared_ids;
 mod progress;
 mod step_inputs;
 
@@ -32,6 +33,7 @@ use self::misses::MissDeferral;
 pub use self::page_access::with_page_task;
 pub use self::placement::Placement;
 use self::placement::StepPlacement;
+pub use self::prepared_ids::{IdDemand, IdRefusal, IdSupply, PreparedIds};
 use self::progress::StepProgress;
 pub use self::progress::{BlockReason, StatementObservation, TransferReadiness};
 pub use self::step_inputs::StepInputs;

@@ -95,6 +95,11 @@ impl StepInputs {
             .fill_bytes(target);
     }
 
+    /// Returns whether another run with only the same `time_us` would have the same inputs.
+    pub fn is_repeatable(&self) -> bool {
+        self.random_seed.is_none() && self.external_reads.is_empty()
+    }
+
     /// Makes the random values start again.
     pub fn rewind(&mut self) {
         self.generator = None;

@@ -97,7 +97,18 @@ pub struct AccessOptions {
     pub can_restart: bool,
     /// A restart gets a newer snapshot, so a stale attempt goes on to collect its other locks.
     pub can_refresh: bool,
+    /// The calls come from a trace, outside a coroutine, so none can wait.
+    pub is_replay: bool,
     pub isolation: IsolationLevel,
+}
+
+impl AccessOptions {
+    /// See [`TreeAccess::must_merge_tree`].
+    pub fn must_merge_tree(&self, buffer: &WriteBuffer, tree: TreeId) -> bool {
+        !self.is_query
+            || self.records_reads
+            || !buffer.view_tree(tree, self.visible_length).is_empty()
+    }
 }
 
 #[derive(Default)]
@@ -240,7 +251,8 @@ impl<'a> StatementAccess<'a> {
     /// for each lock that it meets.
     fn wait_for_lock(&self, request: LockRequest) -> Result<(), SqlError> {
         let time_slice = self.task.context.cpu_share.time_slice;
-        let is_short = self.task.usage.cpu_time.get() - self.initial_cpu_time < time_slice;
+        let is_short = self.options.is_replay
+            || self.task.usage.cpu_time.get() - self.initial_cpu_time < time_slice;
         // A stale attempt may not need the lock at a newer snapshot, and page writes delay the holder's commit.
         if self.options.can_restart
             && (is_short || !self.is_buffered() || self.outcome.borrow().restart.is_some())
@@ -633,13 +645,7 @@ impl TreeAccess for StatementAccess<'_> {
     }
 
     fn must_merge_tree(&self, tree: TreeId) -> bool {
-        !self.options.is_query
-            || self.options.records_reads
-            || !(self
-                .buffer
-                .borrow()
-                .view_tree(tree, self.options.visible_length))
-            .is_empty()
+        self.options.must_merge_tree(&self.buffer.borrow(), tree)
     }
 
     fn records_reads(&self) -> bool {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tenure_pages::{PageCache, PageStore, Snapshot, Version};
 use tenure_protocol::{Lsn, SqlError};
 use tenure_runtime::memory::reserve_rows;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 
 use super::messages::{Event, Part, PartOptions, PartOutput, PartRequest, QueryJob, WorkerUsage};
 use super::read_only::{NoStorage, QueryAccess};
@@ -26,9 +26,11 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(4);
 pub struct WorkerDatabase {
     pub context: Rc<TaskContext>,
     /// Its cache stays empty.
-    store: Rc<PageStore>,
+    pub store: Rc<PageStore>,
     pub pool: ConnectionPool,
     pub usage: Arc<WorkerUsage>,
+    /// Held by the one job of statements that is running.
+    pub statement_turn: Mutex<()>,
 }
 
 /// The fields are dropped in this order.
@@ -60,6 +62,7 @@ impl WorkerDatabase {
             pool: ConnectionPool::new(store.clone(), config.limits),
             store,
             usage,
+            statement_turn: Mutex::new(()),
         }
     }
 

@@ -23,10 +23,6 @@ impl Drop for QueuedStatements {
     }
 }
 
-#[allow(
-    dead_code,
-    reason = "statements and parts of commits are about to use these"
-)]
 impl Dispatcher {
     /// Returns how many executors the database uses. Their indexes start at 0.
     pub fn count_executors(&self) -> usize {

@@ -15,6 +15,7 @@ use tenure_transaction::ReadSet;
 use tokio::sync::{mpsc, oneshot};
 
 use super::apply::ApplyJob;
+use super::statements::StatementJob;
 use crate::DatabaseConfig;
 use crate::connection::{Connection, Plan};
 use crate::task::{SharedBudgets, StepInputs, Task};
@@ -45,6 +46,7 @@ pub enum Job {
     Query(Box<QueryJob>),
     Batch(Box<BatchJob>),
     Apply(Box<ApplyJob>),
+    Statements(Box<StatementJob>),
 }
 
 type PlanExecutor = fn(&Connection, &Task, &Rc<Plan>, &Execution) -> Result<Vec<Output>, SqlError>;

@@ -6,6 +6,8 @@
 //!
 //! *Executors* are a second pool of such threads. They have the writers' priority, and get only short jobs.
 //!
+//! - `statements` runs short statements on an executor, and `trace` records what they do to their transactions.
+//! - `backlog` decides when a writer uses its executors, and `executors` chooses among them.
 //! - `apply` writes a batch of commits to pages on an executor.
 //! - `query` is the request's handle to a query on a worker.
 //! - `dispatcher` chooses the worker, within the database's limit.
@@ -24,6 +26,8 @@ mod messages;
 mod pool;
 mod query;
 mod read_only;
+mod statements;
+mod trace;
 
 pub use self::apply::ApplyInput;
 pub use self::dispatcher::{Dispatcher, InterruptLog, receive_reply};
@@ -32,3 +36,6 @@ pub use self::pool::{ExecutorConfig, Worker, WorkerConfig, WorkerPool};
 pub use self::query::WorkerQuery;
 #[cfg(test)]
 pub use self::read_only::NoStorage;
+pub use self::statements::{
+    Refusal, StatementInput, StatementJob, StatementOutput, StatementResult,
+};

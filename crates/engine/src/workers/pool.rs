@@ -34,12 +34,14 @@ pub struct ExecutorConfig {
     pub max_executor_count: usize,
     /// A batch of fewer commits is applied on the writer's thread. With 1, every small commit joins the queue.
     pub min_commit_count: usize,
-    /// Commits go to the queue of an idle executor only if they arrive among this many requests.
+    /// A writer starts to use executors only once this many requests arrive together. With 0, it always does.
     pub min_request_count: usize,
     /// Bounds how long a descheduled executor, or one that parses the schema, holds up all commits.
     pub reply_timeout: Duration,
     /// After a timeout, the next batches stay on the writer's thread for this long.
     pub backoff_time: Duration,
+    /// After this long without a result, a statement runs on the writer's thread.
+    pub statement_timeout: Duration,
     /// A batch of commits goes to one executor for each this many of its writes.
     pub min_part_write_count: usize,
     /// An executor also applies the trees of others that have not started on them. Otherwise each batch goes to all
@@ -66,6 +68,8 @@ impl ExecutorConfig {
             // Their apply takes several times as long as a thread needs to wake.
             min_part_write_count: 24,
             can_steal_trees: true,
+            // Several times the longest queue of typical statements.
+            statement_timeout: Duration::from_millis(20),
             has_shadow_mode: false,
         }
     }
@@ -133,6 +137,7 @@ fn receive_jobs(mut spec: WorkerDatabaseSpec) -> impl Stream<Item = LocalBoxFutu
     stream::poll_fn(move |context| spec.jobs.poll_recv(context)).map(move |job| match job {
         Job::Query(job) => database.clone().run_query(job).boxed_local(),
         Job::Batch(job) => database.clone().run_batch(job).boxed_local(),
+        Job::Statements(job) => database.clone().run_statements(job).boxed_local(),
         Job::Apply(job) => database.clone().run_apply(job).boxed_local(),
     })
 }

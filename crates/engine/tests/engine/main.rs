@@ -24,6 +24,7 @@ mod definition_names;
 mod definitions;
 mod dependent_definitions;
 mod differential;
+mod direct_path;
 mod domain_uses;
 mod dumped_definitions;
 mod earlier_domains;

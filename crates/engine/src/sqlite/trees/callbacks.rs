@@ -82,7 +82,7 @@ unsafe extern "C" fn tenure_open_cursor<'a>(
                     .map_err(report_access_error)?;
             }
         }
-        if access.is_buffered() && tree != SCHEMA_TREE && (is_write || access.must_merge_tree(tree))
+        if access.is_buffered() && tree != SCHEMA_TREE && (access.must_merge_tree(tree) || is_write)
         {
             let schema = hook.get_tree_schema(tree).map_err(report_access_error)?;
             // SAFETY: the caller opens `stored` next, and closes it after the state.

@@ -230,6 +230,10 @@ impl Handle {
             .ok()
     }
 
+    pub fn find_tree_schema(&self, tree: TreeId) -> Option<Rc<TreeSchema>> {
+        self.get_tree_hook().get_tree_schema(tree).ok()
+    }
+
     /// Returns the tree of the ordinary table `name` in the loaded schema of the main database.
     pub fn find_table_tree(&self, name: &str) -> Option<TreeId> {
         self.get_tree_hook().find_table_tree(name)

@@ -107,8 +107,8 @@ pub trait TreeAccess {
         false
     }
 
-    /// Returns false if a buffered statement may read `tree` with an ordinary cursor, which counts as a
-    /// read of all its keys.
+    /// Precedes each cursor of a buffered statement. Returns false if it may read `tree` with an ordinary one, which
+    /// counts as a read of all its keys.
     fn must_merge_tree(&self, tree: TreeId) -> bool;
 
     /// Returns false if [`Self::record_read`] does nothing.

@@ -11,7 +11,7 @@ use tenure_protocol::{Lsn, Revision, SessionId, SqlError, SqlState};
 use tenure_sql::pack_row;
 use tokio::sync::watch;
 
-use super::Router;
+use super::{Router, execute_directly};
 
 pub struct Client {
     pub database: Database,
@@ -92,7 +92,7 @@ impl Client {
         };
         let completion = match &self.router {
             Some(router) => router.execute(self.id, request, sink).await,
-            None => self.database.execute(self.id, request, sink).await,
+            None => execute_directly(&self.database, self.id, request, sink).await,
         };
         self.state = completion.reply.state;
         completion

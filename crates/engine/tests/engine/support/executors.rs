@@ -21,6 +21,8 @@ thread_local! {
     /// The seed of the next database's executor.
     static NEXT_SEED: Cell<Option<u64>> =
         Cell::new(std::env::var(SEED_VARIABLE).ok().map(|it| it.parse().unwrap()));
+    /// The test runs an executor's jobs itself, and so also decides which statements go there.
+    static HAS_MANUAL_EXECUTOR: Cell<bool> = const { Cell::new(false) };
     static LOCAL_FUTURES: RefCell<BTreeMap<usize, LocalBoxFuture<'static, ()>>> = RefCell::default();
 }
 
@@ -31,7 +33,7 @@ pub fn enable_executors() {
 
 pub(super) fn start_enabled_executor() -> Option<ExecutorConfig> {
     let seed = NEXT_SEED.replace(NEXT_SEED.get().map(|seed| seed + 1))?;
-    let (mut config, executors) = create_executors([3, 1, 2, 3][seed as usize % 4]);
+    let (mut config, executors) = create_pool([3, 1, 2, 3][seed as usize % 4]);
     config.can_steal_trees = seed % 4 == 3;
     config.has_shadow_mode = std::env::var_os(SHADOW_VARIABLE).is_some();
     let mut random = SmallRng::seed_from_u64(seed);
@@ -53,12 +55,22 @@ pub(super) fn start_enabled_executor() -> Option<ExecutorConfig> {
 
 /// Every small commit and short autocommit write goes to the returned executors.
 pub fn create_executors(executor_count: usize) -> (ExecutorConfig, Vec<Worker>) {
+    HAS_MANUAL_EXECUTOR.set(true);
+    create_pool(executor_count)
+}
+
+pub(super) fn has_manual_executor() -> bool {
+    HAS_MANUAL_EXECUTOR.get()
+}
+
+fn create_pool(executor_count: usize) -> (ExecutorConfig, Vec<Worker>) {
     let (pool, executors) = WorkerPool::new(executor_count);
     let config = ExecutorConfig {
         min_commit_count: 0,
         min_request_count: 0,
         reply_timeout: Duration::from_secs(30),
         backoff_time: Duration::ZERO,
+        statement_timeout: Duration::from_secs(30),
         min_part_write_count: 1,
         ..ExecutorConfig::new(Box::leak(Box::new(pool)))
     };

@@ -1,4 +1,5 @@
 mod client;
+mod direct;
 mod executors;
 mod outcome;
 mod router;
@@ -13,6 +14,7 @@ pub use client::{
     BlockedSink, Client, CollectingSink, GatedSink, create_describe_step, create_execution,
     decode_rows, parse_steps,
 };
+pub use direct::{CollectingHost, execute_directly};
 pub use executors::{create_executors, enable_executors};
 pub use outcome::{assert_outcomes, assert_outcomes_equal};
 pub use router::{Router, copy_temp_objects, send_ahead};

@@ -11,6 +11,8 @@ use tenure_protocol::SessionId;
 use tenure_protocol::statement::{Request, StateId};
 use tokio::sync::Notify;
 
+use super::execute_directly;
+
 const AHEAD_PART_SIZE: usize = 3000;
 
 pub struct Router {
@@ -61,7 +63,7 @@ impl Router {
             };
             let completion = match batched_completion {
                 Some(completion) => completion,
-                None => writer.execute(session, request.clone(), sink).await,
+                None => execute_directly(&writer, session, request.clone(), sink).await,
             };
             let is_late = !self.running_sessions.borrow_mut().remove(&session);
             request.state = completion.reply.state;

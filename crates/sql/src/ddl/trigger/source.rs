@@ -91,13 +91,13 @@ fn translate_with_renames(
             schema,
             error,
         )?;
-        let is_shadowed = action.relations.iter().any(|relation| {
+        let has_shadow_mode = action.relations.iter().any(|relation| {
             relation.namespace == Namespace::Temp
                 && !renames
                     .iter()
                     .any(|it| it.is_of(Namespace::Temp, &relation.name))
         });
-        Ok((!is_shadowed).then_some((action, renames)))
+        Ok((!has_shadow_mode).then_some((action, renames)))
     };
     match translate(extended_renames, None) {
         // As in PostgreSQL and SQLite, the trigger fails until `*` fits again. Its statements stay, with
