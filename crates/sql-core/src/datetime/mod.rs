@@ -7,6 +7,7 @@ mod clock_literal;
 mod interval;
 mod other_formats;
 mod parser;
+mod stored_text;
 mod time_zone;
 mod unit;
 mod zone_history;
@@ -79,6 +80,9 @@ pub(crate) fn create_overflow_error(data_type: Type) -> SqlError {
 }
 
 pub(crate) fn format_stored(data_type: Type, micros: i64) -> String {
+    if let Some(text) = stored_text::format_stored_text(data_type, micros) {
+        return text;
+    }
     let Some(datetime) = convert_to_civil(micros) else {
         return if micros > 0 { "infinity" } else { "-infinity" }.to_owned();
     };

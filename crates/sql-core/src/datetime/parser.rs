@@ -7,6 +7,7 @@ use jiff::tz::{Offset, TimeZone};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::other_formats::classify_rejected_datetime;
+use super::stored_text::parse_stored_text;
 use super::{
     EPOCH_UNIX_MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, convert_from_civil, convert_to_local,
     convert_to_utc, find_named_zone,
@@ -49,6 +50,7 @@ pub fn parse_text(
 pub fn parse_stored(data_type: Type, value: &Value<'_>) -> Result<i64, SqlError> {
     let data_type = data_type.without_modifier();
     match value {
+        Value::Text(text) if let Some(micros) = parse_stored_text(data_type, text) => Ok(micros),
         Value::Text(text) if let Ok(parsed) = parse_fields(data_type, text) => {
             Ok(parsed.convert_to(data_type, || TimeZone::UTC))
         }

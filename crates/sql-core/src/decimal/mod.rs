@@ -1,5 +1,6 @@
 //! Exact decimal arithmetic, with the scale that PostgreSQL gives each result.
 
+mod small;
 mod transcendental;
 
 use std::cmp::Ordering;
@@ -9,6 +10,7 @@ use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive, Zero};
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
+pub(crate) use self::small::SmallDecimal;
 pub(crate) use self::transcendental::{create_logarithm_error, create_power_error};
 use crate::errors::{create_division_error, create_input_error, create_unsupported_error};
 use crate::types::{NumericModifier, Type};
@@ -252,6 +254,9 @@ fn split_stored(text: &str) -> Option<(bool, (usize, &str, &str))> {
 
 /// The collation of stored forms. Other text sorts after every number, so that the order is total.
 pub(crate) fn compare_stored(left: &str, right: &str) -> Ordering {
+    if let (Some(left), Some(right)) = (SmallDecimal::parse(left), SmallDecimal::parse(right)) {
+        return left.compare(right);
+    }
     match (split_stored(left), split_stored(right)) {
         (Some((false, left)), Some((false, right))) => right.cmp(&left),
         (Some(left), Some(right)) => left.cmp(&right),

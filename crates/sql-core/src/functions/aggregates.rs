@@ -6,11 +6,11 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::arithmetic::{compute_float, narrow_float, parse_operand};
 use super::interval::IntervalSum;
-use super::statistics::{BitCounts, Variance};
+use super::statistics::{BitCounts, Percentile, Variance};
 use super::{FunctionResult, cast_value};
 use crate::codec::float::create_real;
 use crate::codec::format_value;
-use crate::decimal::Decimal;
+use crate::decimal::{Decimal, SmallDecimal};
 use crate::environment::{Environment, NoEnvironment};
 use crate::types::Type;
 use crate::value::Value;
@@ -67,6 +67,7 @@ pub static AGGREGATES: &[Aggregate] = &[
     define_aggregate("pg_avg_float8", 1, || Box::new(FloatSum { is_average: true, ..FloatSum::default() })),
     define_aggregate("pg_string_agg", 2, || Box::new(Concatenation::default())),
     define_aggregate("pg_json_agg", 1, || JsonContainer::create(JsonLayout::Array)),
+    define_aggregate("pg_percentile_cont", 2, || Box::new(Percentile::default())),
     define_aggregate("pg_single", 1, || Box::new(SingleRow::default())),
 
     define_aggregate("pg_json_agg_lines", 1, || JsonContainer::create(JsonLayout::MultilineArray)),
@@ -88,6 +89,9 @@ struct NumericSum {
     is_average: bool,
     /// Integers are added separately, which is faster.
     integer_sum: i128,
+    /// So are the small values that have the scale of the first one.
+    small_sum: SmallDecimal,
+    small_row_count: i64,
     decimal_sum: Decimal,
     row_count: i64,
     /// The sum has the largest scale among the rows that remain.
@@ -105,6 +109,13 @@ impl NumericSum {
         match value {
             Value::Null => return Ok(()),
             Value::Integer(integer) => self.integer_sum += i128::from(sign) * i128::from(*integer),
+            _ if let Some(number) = SmallDecimal::from_value(value)
+                && (number.scale == self.small_sum.scale || self.row_count == 0) =>
+            {
+                self.small_sum.coefficient += i128::from(sign) * number.coefficient;
+                self.small_sum.scale = number.scale;
+                self.small_row_count += sign;
+            }
             _ => {
                 let number = parse_operand(value, environment)?;
                 *self
@@ -149,7 +160,11 @@ impl Accumulator for NumericSum {
         let sum = self
             .decimal_sum
             .add(&Decimal::from_integer(self.integer_sum, 0));
-        let sum = sum.round(largest_scale.map_or(0, |(scale, _)| *scale));
+        let small_scale = i64::from(self.small_sum.scale) * self.small_row_count.signum();
+        let scale = largest_scale.map_or(0, |(scale, _)| *scale);
+        let sum = sum
+            .add(&self.small_sum.to_decimal())
+            .round(scale.max(small_scale));
         match (self.row_count, self.is_average) {
             (0, _) => Ok(Value::Null),
             (row_count, true) => sum.divide(&Decimal::from_integer(row_count, 0))?.to_value(),

@@ -6,11 +6,11 @@ use tenure_protocol::{SqlError, SqlState};
 use super::FunctionResult;
 use crate::codec::float::create_real;
 use crate::codec::{check_integer_range, format_value};
-use crate::decimal::{Decimal, create_logarithm_error, create_power_error};
+use crate::decimal::{Decimal, SmallDecimal, create_logarithm_error, create_power_error};
 use crate::environment::Environment;
 use crate::errors::{create_argument_error, create_division_error};
 use crate::types::Type;
-use crate::value::Value;
+use crate::value::{Value, get_text};
 
 /// Costs in the units of [`Environment::record_work`].
 const DIGIT_COST: usize = 64;
@@ -139,6 +139,12 @@ pub(super) fn apply_numeric_operator(
     arguments: &[Value<'_>],
     environment: &dyn Environment,
 ) -> FunctionResult {
+    if let Some(left) = SmallDecimal::from_value(&arguments[0])
+        && let Some(right) = SmallDecimal::from_value(&arguments[2])
+        && let Some(result) = left.apply_operator(get_text(&arguments[1]), right)
+    {
+        return Ok(result.to_value());
+    }
     let left = parse_operand(&arguments[0], environment)?;
     let right = parse_operand(&arguments[2], environment)?;
     let result = match &*format_value(&arguments[1]) {

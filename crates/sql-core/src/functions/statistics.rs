@@ -185,10 +185,57 @@ pub(super) fn compute_percentile(
             .into());
     }
     let position = fraction * (values.len() - 1) as f64;
-    let (lower, upper) = (
-        values[position.floor() as usize].get_real()?,
+    let lower = values[position.floor() as usize].get_real()?;
+    interpolate(
+        position,
+        lower,
         values[position.ceil() as usize].get_real()?,
-    );
+    )
+}
+
+/// `pg_percentile_cont(value, fraction)`, where the fraction is a constant from 0 to 1. It is no window function.
+#[derive(Default)]
+pub(super) struct Percentile {
+    values: Vec<f64>,
+    fraction: f64,
+}
+
+impl Accumulator for Percentile {
+    fn add_row(&mut self, arguments: &[Value<'_>], _: &dyn Environment) -> Result<(), SqlError> {
+        if arguments[0] != Value::Null {
+            self.values.push(arguments[0].get_real()?);
+            self.fraction = arguments[1].get_real()?.clamp(0.0, 1.0);
+        }
+        Ok(())
+    }
+
+    fn remove_row(&mut self, _: &[Value<'_>], _: &dyn Environment) -> Result<(), SqlError> {
+        Err(crate::errors::create_argument_error(
+            "a percentile has no window",
+        ))
+    }
+
+    fn get_result(&self) -> FunctionResult {
+        let Some(last_index) = self.values.len().checked_sub(1) else {
+            return Ok(Value::Null);
+        };
+        let (position, mut values) = (self.fraction * last_index as f64, self.values.clone());
+        let (_, lower, larger) = values.select_nth_unstable_by(position as usize, f64::total_cmp);
+        interpolate(
+            position,
+            *lower,
+            larger.iter().copied().reduce(f64::min).unwrap_or(*lower),
+        )
+    }
+
+    fn get_size(&self) -> usize {
+        // The result needs a copy.
+        2 * size_of::<f64>() * self.values.capacity()
+    }
+}
+
+/// `lower` and `upper` are the values before and after `position`.
+fn interpolate(position: f64, lower: f64, upper: f64) -> FunctionResult {
     create_real(if position.fract() == 0.0 {
         lower
     } else {

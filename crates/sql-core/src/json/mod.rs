@@ -3,6 +3,7 @@
 //! A document can have 32 MiB, so nothing here builds a tree. Each operation scans the tokens, and
 //! reports its progress to the engine.
 
+mod compact;
 mod edit;
 mod normalize;
 mod order;
@@ -134,6 +135,11 @@ pub(crate) fn find_member<'a>(
     key: &str,
     environment: &'a dyn Environment,
 ) -> Result<Option<&'a str>, SqlError> {
+    if document.len() <= compact::MAX_DOCUMENT_SIZE
+        && let Some(found) = compact::find_compact_member(document, key)
+    {
+        return environment.record_work(document.len()).map(|()| found);
+    }
     let (mut tokens, mut found) = (Tokens::new(document, environment)?, None);
     if tokens.take_token()? == Some("{") {
         while let Some(member_key) = tokens.take_value()? {

@@ -14,6 +14,8 @@ use crate::sqlite::allocator::load_arguments;
 use crate::sqlite::environment::SystemEnvironment;
 use crate::task::with_current_task;
 
+const MAX_ARGUMENT_COUNT: usize = 2;
+
 pub fn register_aggregates(connection: &Connection) -> Result<()> {
     let flags = FunctionFlags::SQLITE_UTF8
         | FunctionFlags::SQLITE_INNOCUOUS
@@ -24,6 +26,7 @@ pub fn register_aggregates(connection: &Connection) -> Result<()> {
             argument_count,
             ..
         } = *aggregate;
+        assert!(argument_count as usize <= MAX_ARGUMENT_COUNT, "{name}");
         connection.create_window_function(name, argument_count, flags, Adapter(aggregate))
     })
 }
@@ -41,11 +44,12 @@ impl State {
         context: &Context<'_>,
         update: impl FnOnce(&mut dyn Accumulator, &[Value<'_>]) -> Result<(), SqlError>,
     ) -> Result<(), SqlError> {
-        let arguments = (0..context.len()).map(|index| convert_value(context.get_raw(index)));
-        update(
-            &mut *self.accumulator,
-            &arguments.collect::<Result<Vec<_>, _>>()?,
-        )?;
+        let mut arguments = [const { Value::Null }; MAX_ARGUMENT_COUNT];
+        let arguments = &mut arguments[..context.len()];
+        for (index, argument) in arguments.iter_mut().enumerate() {
+            *argument = convert_value(context.get_raw(index))?;
+        }
+        update(&mut *self.accumulator, arguments)?;
         let size = self.accumulator.get_size();
         *self.reservation = None;
         if size >= MIN_RESERVED_SIZE {
