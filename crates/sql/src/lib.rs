@@ -16,6 +16,7 @@ mod generate;
 mod insert;
 mod legacy;
 mod locking;
+mod optimizations;
 mod optimize;
 mod parse;
 mod pragma;
@@ -43,6 +44,7 @@ pub use locking::{
     LockingClause, RECHECK_VALUE_FUNCTION, RequestedLocks, RowLock, START_CLAIM_FUNCTION,
     TableLocks, WaitPolicy,
 };
+pub use optimizations::Optimizations;
 pub use parse::estimate_tree_size;
 pub use row_source::{
     ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_TABLES, RowCursor, declare_row_source, plan_row_source,

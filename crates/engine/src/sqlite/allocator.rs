@@ -215,6 +215,14 @@ extern "C" fn tenure_set_allocating_row_buffer(is_allocating: c_int) {
     with_current_task(|task| task.usage.is_allocating_row_buffer.set(is_allocating != 0));
 }
 
+/// `group_table.c` stops growing when this returns 0, and sorts the remaining groups.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_has_spare_memory(size: u64) -> c_int {
+    let has_capacity =
+        with_current_task(|task| task.context.sqlite_account.has_capacity_for(size as usize));
+    (has_capacity != Some(false)).into()
+}
+
 unsafe extern "C" fn get_block_size(block: *mut c_void) -> c_int {
     if block.is_null() {
         return 0;

@@ -73,6 +73,7 @@ mod nested_drops;
 mod nested_writes;
 mod oids;
 mod optimistic;
+mod optimizer;
 mod outdated_definitions;
 mod output_gate;
 mod overload;

@@ -103,7 +103,7 @@ pub(super) fn resolve_nullif(left: Type, right: Type) -> Result<Option<Routine>,
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct IndexRange {
     operator: &'static str,
-    cast_index: usize,
+    pub cast_index: usize,
     uses_time_zone: bool,
 }
 

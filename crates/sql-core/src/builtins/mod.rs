@@ -7,6 +7,7 @@ mod array_functions;
 mod casts;
 mod catalog_functions;
 mod comparisons;
+mod fallibility;
 mod library_functions;
 mod operators;
 mod overloads;
@@ -27,6 +28,7 @@ pub use self::casts::{
 };
 use self::catalog_functions::CATALOG_FUNCTIONS;
 use self::comparisons::IndexRange;
+pub use self::fallibility::{is_infallible_function, is_infallible_text};
 use self::library_functions::LIBRARY_FUNCTIONS;
 use self::operators::OPERATORS;
 use self::overloads::{OverloadTable, index_signatures, select_overload};

@@ -31,7 +31,7 @@ impl Resolver<'_> {
     }
 
     /// Returns whether a call with `arguments` has the collation.
-    pub(super) fn have_ascii_collation(&self, arguments: &[Expression]) -> bool {
+    pub(crate) fn have_ascii_collation(&self, arguments: &[Expression]) -> bool {
         is_ascii(self.derive_collation(arguments))
     }
 

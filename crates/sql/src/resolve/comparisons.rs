@@ -158,7 +158,7 @@ impl Resolver<'_> {
         Ok(Expression::from_terms(kind, terms.collect::<Result<_>>()?))
     }
 
-    pub(super) fn compare_values(
+    pub(crate) fn compare_values(
         &mut self,
         left: Expression,
         operator: &'static str,

@@ -454,6 +454,6 @@ pub(super) fn is_json_scalar(source: &Expr, row: &[Expression]) -> bool {
     ) && row[0].data_type == Type::Any
 }
 
-pub(super) fn create_membership_test(row: Expression, subquery: Expression) -> Expression {
+pub(crate) fn create_membership_test(row: Expression, subquery: Expression) -> Expression {
     Expression::from_syntax(MEMBERSHIP_TEST, [row, subquery], Type::Bool)
 }

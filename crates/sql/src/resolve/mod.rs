@@ -71,6 +71,7 @@ pub(crate) use self::records::MAX_FIELD_COUNT;
 use self::scope::{Clause, Scope};
 use crate::generate::Generator;
 use crate::locking::RequestedLocks;
+use crate::optimizations::Optimizations;
 pub(crate) use crate::optimize::deferred_projection::is_late_input;
 use crate::optimize::window_filters::WindowFilters;
 use crate::parse::{DataStatement, create_depth_error};
@@ -138,6 +139,9 @@ pub(crate) struct Resolver<'a> {
     /// `bindings` lacks the columns of a `*`.
     has_unread_star: bool,
     pub routine_scope: RoutineScope,
+    pub(crate) optimizations: Optimizations,
+    /// The number of inlined functions whose bodies are around the text.
+    pub(crate) inlining_depth: usize,
     /// The calls of `nextval` and `setval` so far.
     pub(crate) sequence_change_count: usize,
     /// If present, collects the types of the branches to which PostgreSQL's planner may reduce a `CASE`
@@ -199,6 +203,8 @@ impl<'a> Resolver<'a> {
             inner_select_list: None,
             has_unread_star: false,
             routine_scope: RoutineScope::default(),
+            optimizations: Optimizations::NONE,
+            inlining_depth: 0,
             sequence_change_count: 0,
             foldable_branch_types: None,
             has_domain_array: false,

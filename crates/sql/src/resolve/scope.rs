@@ -282,7 +282,7 @@ impl Resolver<'_> {
         })
     }
 
-    pub(super) fn is_never_null(&self, expression: &Expression) -> bool {
+    pub(crate) fn is_never_null(&self, expression: &Expression) -> bool {
         expression.as_column().is_some_and(|reference| {
             // Another session's `DROP NOT NULL` cannot edit a temp view or trigger.
             self.stored_in != Some(Namespace::Temp)

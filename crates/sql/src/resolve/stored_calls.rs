@@ -120,6 +120,8 @@ impl Resolver<'_> {
         let value = if routine.definition.returns_set {
             let routine = self.create_stored_routine(&routine, &arguments, Delivery::Values)?;
             self.add_set_call(routine, arguments)?
+        } else if let Some(body) = self.inline_call(&routine, &arguments)? {
+            body
         } else {
             let routine = self.create_stored_routine(&routine, &arguments, Delivery::Value)?;
             self.create_call(routine, arguments)?

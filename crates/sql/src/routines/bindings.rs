@@ -29,9 +29,29 @@ use crate::translate::{DATA_COMMANDS, Translation, translate_with_resolver};
 const MAX_PROBED_NAME_COUNT: usize = 256;
 
 /// The input parameters of a routine, with their names.
-struct Inputs<'a> {
+pub(crate) struct Inputs<'a> {
     routine_name: &'a str,
     parameters: Vec<(&'a str, Datum)>,
+}
+
+impl<'a> Inputs<'a> {
+    pub fn new(definition: &'a RoutineDefinition, schema: Schema<'_>) -> Result<Self, SqlError> {
+        let mut parameters = Vec::new();
+        for parameter in definition.iter_inputs() {
+            let datum = match parameter.data_type {
+                Type::Record(RecordType::Named(type_oid)) => Datum::Row(
+                    RowShape::from_user_type(&*schema.get_user_type(type_oid)?).into(),
+                    None,
+                ),
+                data_type => Datum::Value(data_type, Value::Null),
+            };
+            parameters.push((&*parameter.name, datum));
+        }
+        Ok(Self {
+            routine_name: &definition.name,
+            parameters,
+        })
+    }
 }
 
 impl Variables for Inputs<'_> {
@@ -59,23 +79,9 @@ struct Binder<'a> {
 
 impl<'a> Binder<'a> {
     fn new(definition: &'a RoutineDefinition, schema: Schema<'a>) -> Result<Self, SqlError> {
-        let mut parameters = Vec::new();
-        for parameter in definition.iter_inputs() {
-            let datum = match parameter.data_type {
-                Type::Record(RecordType::Named(type_oid)) => Datum::Row(
-                    RowShape::from_user_type(&*schema.get_user_type(type_oid)?).into(),
-                    None,
-                ),
-                data_type => Datum::Value(data_type, Value::Null),
-            };
-            parameters.push((&*parameter.name, datum));
-        }
         Ok(Self {
             definition,
-            inputs: Inputs {
-                routine_name: &definition.name,
-                parameters,
-            },
+            inputs: Inputs::new(definition, schema)?,
             schema: schema.without_temp(),
         })
     }
@@ -233,7 +239,7 @@ fn list_qualified_tokens<'t>(
     candidates
 }
 
-fn ignore_source_error<T>(result: Result<T, SqlError>) -> Result<Option<T>, SqlError> {
+pub(crate) fn ignore_source_error<T>(result: Result<T, SqlError>) -> Result<Option<T>, SqlError> {
     match result {
         Err(error) if tenure_sql_core::errors::is_source_error(&error) => Ok(None),
         result => result.map(Some),

@@ -3,7 +3,7 @@
 //! A call is translated to one of the SQL functions in [`tenure_sql_core::routines::calls`], which passes it to the engine's [`RoutineRunner`].
 //! That runs the body's statements *nested* in the calling one, on the same connection.
 
-mod bindings;
+pub(crate) mod bindings;
 mod body_analysis;
 mod datum;
 pub(crate) mod definition;

@@ -114,6 +114,10 @@ pub trait SchemaSource {
         ClusterVersion::NEWEST
     }
 
+    fn get_optimizations(&self) -> crate::Optimizations {
+        crate::Optimizations::for_version(self.get_cluster_version())
+    }
+
     /// Like [`Environment::record_work`](crate::Environment::record_work).
     fn record_work(&self, _cost: usize) -> Result<(), SqlError> {
         Ok(())

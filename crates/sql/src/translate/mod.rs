@@ -405,10 +405,13 @@ pub(crate) fn translate_single_statement(
     resolver: &mut Resolver<'_>,
 ) -> Result<(Translation, Vec<schema::Column>), SqlError> {
     let (schema, mut written_table) = (resolver.get_schema(), None);
-    let statement = resolve_command(sql, resolver)?;
+    resolver.enable_optimizations();
+    let mut statement = resolve_command(sql, resolver)?;
     let nested_use = describe_nested_use(resolver);
     let origins = resolver.list_column_origins(&statement)?;
-    let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
+    let optimizations = resolver.optimize_statement(&mut statement);
+    let mut sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
+    optimizations.append_comment(&mut sql);
     resolver.parameter_casts.sort_by_key(|cast| cast.index);
     let (mut fetched_calls, mut call_timing) = (None, CallTiming::FirstRow);
     let result_columns = match statement {

@@ -41,7 +41,7 @@ pub(crate) struct Source {
     pub is_lateral: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ColumnReference {
     pub source: SourceId,
     pub index: usize,

@@ -2,7 +2,9 @@
 
 use tenure_sql_core::builtins::{DataAccess, Volatility};
 
-use super::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, SourceId, Window};
+use super::{
+    Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Select, SourceId, Window,
+};
 
 /// Returns whether to visit the parts of its argument too.
 type Visitor<'v, 'a> = &'v mut dyn FnMut(&'a Expression) -> bool;
@@ -123,6 +125,25 @@ impl Query {
         }
         visit_all(self.order.iter().map(|term| &term.key), visitor);
         visit_all(self.limit.iter().chain(&self.offset), visitor);
+    }
+
+    /// Visits each `SELECT` of this query, outside its expressions.
+    pub fn visit_selects(&self, visitor: &mut dyn FnMut(&Select)) {
+        (self.common_tables.iter()).for_each(|it| it.query.visit_selects(visitor));
+        match &self.body {
+            QueryBody::Select(select) => {
+                visitor(select);
+                for (_, origin) in select.from.iter().flat_map(FromItem::list_sources) {
+                    if let Origin::Subquery(query) = origin {
+                        query.visit_selects(visitor);
+                    }
+                }
+            }
+            QueryBody::Values(_) => {}
+            QueryBody::SetOperation(_, operands) => {
+                operands.iter().for_each(|it| it.visit_selects(visitor));
+            }
+        }
     }
 
     /// Counts the queries and `FROM` items in this query, outside its expressions.

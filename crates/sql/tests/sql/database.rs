@@ -13,15 +13,16 @@ use tenure_sql::schema::{
     CatalogCache, Row, Schema, SchemaCache, SchemaSource, load_user_type, update_stored_catalog,
 };
 use tenure_sql::{
-    Environment, FUNCTIONS, NoEnvironment, RowWriter, SystemCatalog, Translation, UserType, Value,
-    classify_statement, decode_parameter, describe_violation, encode_function_error, load_catalog,
-    map_error, split_statements, translate,
+    Environment, FUNCTIONS, NoEnvironment, Optimizations, RowWriter, SystemCatalog, Translation,
+    UserType, Value, classify_statement, decode_parameter, describe_violation,
+    encode_function_error, load_catalog, map_error, split_statements, translate,
 };
 
 pub struct Database {
     pub connection: Rc<Connection>,
     /// The queries that translations have run.
     pub query_count: Cell<usize>,
+    pub optimizations: Cell<Optimizations>,
 }
 
 #[derive(Debug, Default)]
@@ -45,6 +46,7 @@ fn get_current_database() -> (Database, CatalogCache) {
     let database = Database {
         connection: connection.upgrade().unwrap(),
         query_count: Cell::new(0),
+        optimizations: Cell::new(Optimizations::ALL),
     };
     (database, cache)
 }
@@ -132,10 +134,16 @@ impl Database {
                 .create_scalar_function(function.name, function.argument_count, flags, call)
                 .unwrap();
         }
+        // Nothing here can check or run the body of a routine.
+        for name in ["tenure_check_routine", "tenure_check_bindings"] {
+            let flags = FunctionFlags::SQLITE_UTF8;
+            (connection.create_scalar_function(name, 1, flags, |_| Ok(true))).unwrap();
+        }
         tenure_engine::register_row_source(&connection, &(&FixedEnvironment as _)).unwrap();
         let database = Self {
             connection: connection.into(),
             query_count: Cell::new(0),
+            optimizations: Cell::new(Optimizations::ALL),
         };
         database.run_script(script).unwrap();
         database
@@ -274,6 +282,10 @@ impl Database {
 }
 
 impl SchemaSource for Database {
+    fn get_optimizations(&self) -> Optimizations {
+        self.optimizations.get()
+    }
+
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
         self.query_count.update(|count| count + 1);
         let mut statement = self.connection.prepare_cached(sql).map_err(convert_error)?;

@@ -4,6 +4,7 @@ use tenure_import_order::assert_import_order;
 
 /// From the bottom up.
 const LAYERS: &[&str] = &[
+    "optimizations",
     "pragma",
     "insert",
     "parse",

@@ -18,6 +18,7 @@ mod legacy_numbers;
 mod legacy_oracle;
 mod legacy_scans;
 mod mistranslations;
+mod optimizer;
 mod plans;
 mod portable;
 mod renames;

@@ -2,7 +2,7 @@
 //!
 //! Every written value passes through one, and `rusqlite`'s wrapper costs several times what they do.
 
-use std::ffi::{CString, c_int};
+use std::ffi::{CStr, CString, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{ptr, slice};
 
@@ -46,6 +46,17 @@ pub fn register_function(
         ffi::SQLITE_OK => Ok(()),
         _ => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
     }
+}
+
+/// For `expression_keys.c`.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_is_infallible_function(name: *const c_char) -> c_int {
+    // SAFETY: `name` is the token of a call, which ends with a zero byte.
+    let name = unsafe { CStr::from_ptr(name) };
+    (name
+        .to_str()
+        .is_ok_and(tenure_sql::builtins::is_infallible_function))
+    .into()
 }
 
 // SAFETY, for the rest of this file: SQLite keeps `context` and `values` valid during the call, and
