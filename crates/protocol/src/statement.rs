@@ -62,6 +62,20 @@ pub struct SnapshotId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PragmaSet(pub u32);
 
+impl PragmaSet {
+    /// The bit of `PRAGMA import_mode`, which the sessions of `tenure db import` set.
+    pub const IMPORT_MODE_INDEX: usize = 7;
+
+    pub fn is_import_mode(self) -> bool {
+        self.0 >> Self::IMPORT_MODE_INDEX & 1 == 1
+    }
+
+    /// Returns whether these PRAGMAs postpone a handoff under the policy `pin`.
+    pub fn is_pinning(self) -> bool {
+        self != Self::default() && !self.is_import_mode()
+    }
+}
+
 /// A value of the `TimeZone` parameter, in a form that is cheap to send with every request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TimeZoneId {

@@ -19,3 +19,9 @@ pub fn is_grammar_error(error: &SqlError) -> bool {
 pub fn check_grammar<T>(result: Result<T, SqlError>) -> Result<(), SqlError> {
     result.err().filter(is_grammar_error).map_or(Ok(()), Err)
 }
+
+/// The only text in which a gateway asks a writer for the identifier of a transaction's snapshot.
+pub const EXPORT_SNAPSHOT_QUERY: &str = "SELECT pg_export_snapshot()";
+
+/// Precedes the unquoted identifier of the snapshot that a transaction imports.
+pub const IMPORT_SNAPSHOT_PREFIX: &str = "SET TRANSACTION SNAPSHOT ";

@@ -10,7 +10,7 @@ use crate::token_stream::TokenCursor;
 
 /// The settings that travel with a session, and their defaults. The index is the bit in a
 /// `PragmaSet`, which crosses the network, so add new ones at the end.
-pub const SESSION_PRAGMAS: [(&str, bool); 7] = [
+pub const SESSION_PRAGMAS: [(&str, bool); 8] = [
     ("foreign_keys", true),
     ("recursive_triggers", false),
     ("query_only", false),
@@ -18,7 +18,11 @@ pub const SESSION_PRAGMAS: [(&str, bool); 7] = [
     ("legacy_alter_table", false),
     ("automatic_index", true),
     ("reverse_unordered_selects", false),
+    ("import_mode", false),
 ];
+
+/// While a database has this table, only the sessions with `PRAGMA import_mode` can change it. The name is a stored format.
+pub const IMPORT_TABLE_NAME: &str = "tenure import";
 
 /// Returns whether `sql` may create its session's first temp object.
 pub fn may_create_temp_object(sql: &str) -> bool {

@@ -15,6 +15,7 @@ pub const IDLE_IN_TRANSACTION_TIMEOUT: &str = "idle_in_transaction_session_timeo
 pub const INTERVAL_STYLE: &str = "IntervalStyle";
 pub const LOCK_TIMEOUT: &str = "lock_timeout";
 pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
+pub const TRANSACTION_TIMEOUT: &str = "transaction_timeout";
 pub const TIME_ZONE: &str = "TimeZone";
 pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 pub const DEFAULT_ISOLATION: &str = SessionIsolation::DEFAULT_PARAMETER;
@@ -172,6 +173,7 @@ pub const DEFINITIONS: &[Definition] = &[
     define_parameter("track_counts", "off", Kind::Constant),
     define_parameter(ISOLATION, DATABASE_ISOLATION, Kind::Isolation),
     define_parameter(READ_ONLY, "off", Kind::Constant),
+    define_parameter(TRANSACTION_TIMEOUT, "0", Kind::Duration),
     define_parameter("work_mem", "4MB", Kind::Text),
     define_parameter("xmloption", "content", Kind::Text),
 ];

@@ -37,7 +37,7 @@ pub use self::failpoints::Failpoint;
 pub use self::faults::{is_process_alive, send_signal};
 pub use self::listener::Listener;
 pub use self::ports::PortRange;
-pub use self::postgres_server::PostgresServer;
+pub use self::postgres_server::{PostgresServer, PostgresVersion};
 pub use self::sql::{get_sqlstate, query_integer};
 pub use self::tls::TestCertificate;
 

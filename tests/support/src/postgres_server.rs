@@ -1,6 +1,7 @@
-//! Runs the reference: PostgreSQL 15 with the `C.UTF-8` locale.
+//! Runs PostgreSQL with the `C.UTF-8` locale: version 15, which is the reference, or 18.
 
 use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -19,9 +20,36 @@ const PROGRAM_DIRECTORIES: [&str; 3] = [
         "/target/test-clients/postgresql/bin"
     ),
 ];
+const NEWEST_PROGRAM_DIRECTORIES: [&str; 2] = [
+    "/opt/tenure-test-postgresql-18/bin",
+    concat!(
+        env!("WORKSPACE_DIRECTORY"),
+        "/target/test-clients/postgresql-18/bin"
+    ),
+];
 /// PostgreSQL refuses to run as root, which runs it as `nobody` instead.
 const NOBODY_ID: u32 = 65534;
 const USER: &str = "postgres";
+
+#[derive(Clone, Copy, Debug)]
+pub enum PostgresVersion {
+    V15,
+    V18,
+}
+
+impl PostgresVersion {
+    pub fn find_program(self, program: &str) -> PathBuf {
+        let directories: &[&str] = match self {
+            Self::V15 => &PROGRAM_DIRECTORIES,
+            Self::V18 => &NEWEST_PROGRAM_DIRECTORIES,
+        };
+        let mut paths = directories.iter().map(|it| Path::new(it).join(program));
+        let path = paths.find(|path| path.exists());
+        path.unwrap_or_else(|| {
+            panic!("PostgreSQL {self:?} is missing: run scripts/install-test-clients")
+        })
+    }
+}
 
 pub struct PostgresServer {
     process: Child,
@@ -32,14 +60,21 @@ pub struct PostgresServer {
 
 impl PostgresServer {
     pub async fn start() -> Self {
+        Self::start_with(PostgresVersion::V15, &[], &[]).await
+    }
+
+    /// `arguments` are for `postgres`. `files` has the name and the text of files for its data directory.
+    pub async fn start_with(
+        version: PostgresVersion,
+        arguments: &[&str],
+        files: &[(&str, &str)],
+    ) -> Self {
         let directory = TempDir::with_prefix("tenure-postgres-").unwrap();
         let path = directory.path().to_owned();
-        if geteuid().is_root() {
-            std::os::unix::fs::chown(&path, Some(NOBODY_ID), Some(NOBODY_ID)).unwrap();
-        }
+        assign_to_server(&path);
         let password = format!("{:x}", rand::random::<u128>());
         fs::write(path.join("password"), &password).unwrap();
-        let output = create_command("initdb", &path)
+        let output = create_command(version, "initdb", &path)
             .args([
                 "--locale=C.UTF-8",
                 "--encoding=UTF8",
@@ -51,9 +86,15 @@ impl PostgresServer {
             .output()
             .unwrap();
         assert!(output.status.success(), "initdb failed: {output:?}");
+        for (name, text) in files {
+            let path = path.join("data").join(name);
+            fs::write(&path, text).unwrap();
+            fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+            assign_to_server(&path);
+        }
 
         let ports = PortRange::reserve();
-        let process = create_command("postgres", &path)
+        let process = create_command(version, "postgres", &path)
             .arg(format!("--port={}", ports.base_port))
             .args(["--listen_addresses=127.0.0.1", "--unix_socket_directories="])
             .args([
@@ -62,6 +103,7 @@ impl PostgresServer {
                 "--timezone=UTC",
                 "--log_min_messages=log",
             ])
+            .args(arguments)
             .stderr(File::create(path.join("log")).unwrap())
             .spawn()
             .unwrap();
@@ -105,11 +147,7 @@ impl PostgresServer {
     }
 
     pub fn find_program(program: &str) -> PathBuf {
-        let mut paths = PROGRAM_DIRECTORIES
-            .iter()
-            .map(|programs| PathBuf::from(programs).join(program));
-        let path = paths.find(|path| path.exists());
-        path.expect("PostgreSQL 15 is missing: run scripts/install-test-clients")
+        PostgresVersion::V15.find_program(program)
     }
 }
 
@@ -123,8 +161,14 @@ impl Drop for PostgresServer {
     }
 }
 
-fn create_command(program: &str, directory: &Path) -> Command {
-    let mut command = Command::new(PostgresServer::find_program(program));
+fn assign_to_server(path: &Path) {
+    if geteuid().is_root() {
+        std::os::unix::fs::chown(path, Some(NOBODY_ID), Some(NOBODY_ID)).unwrap();
+    }
+}
+
+fn create_command(version: PostgresVersion, program: &str, directory: &Path) -> Command {
+    let mut command = Command::new(version.find_program(program));
     command
         .current_dir(directory)
         .env_clear()

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tenure_protocol::messages::append::Round;
 use tenure_protocol::messages::session::{SessionResponse, Suspension, TransactionVersion};
-use tenure_protocol::statement::{Output, PragmaSet, Reply, SnapshotId};
+use tenure_protocol::statement::{Output, Reply, SnapshotId};
 use tenure_protocol::{Lsn, SessionId};
 
 use super::gate::Condition;
@@ -73,7 +73,7 @@ impl Writer {
         }
         session.transaction = TransactionVersion::from_state(&reply.state);
         (session.has_lost_lock, session.unchecked_pins) = (false, None);
-        session.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
+        session.pins.has_pragma = reply.state.pragmas.is_pinning();
         let mut transaction_image = None;
         if request.late_read_round.is_some() && session.transaction.is_some() {
             transaction_image = export_transaction();

@@ -6,6 +6,7 @@
 
 mod change_counts;
 mod descriptor;
+mod import_mode;
 mod migration_step;
 mod nested;
 mod plan;
@@ -340,6 +341,7 @@ impl Connection {
             // After a failure it is unknown which of them took effect.
             self.handle
                 .execute_trusted(&sql)
+                .and_then(|()| self.set_triggers_enabled(!pragmas.is_import_mode()))
                 .inspect_err(|_| self.is_shareable = false)?;
             self.pragmas = pragmas;
         }

@@ -84,6 +84,7 @@ impl Plan {
         sql: Option<&str>,
     ) -> Result<Self, SqlError> {
         let plan = Self::compile_unchecked(connection, translation, sql)?;
+        connection.check_not_importing(&plan)?;
         let schema = Schema::new(connection, &connection.relations.schema);
         (plan.table_use.nested_names.iter())
             .try_for_each(|name| schema.check_stored_query(name))?;

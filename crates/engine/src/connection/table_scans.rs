@@ -210,6 +210,10 @@ impl SchemaSource for Connection {
         self.handle.get_environment()
     }
 
+    fn is_import_mode(&self) -> bool {
+        self.pragmas.is_import_mode()
+    }
+
     fn has_temp_database(&self) -> bool {
         self.handle.has_temp_database()
     }

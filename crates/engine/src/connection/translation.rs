@@ -34,6 +34,7 @@ type Lookup = Box<dyn FnOnce(&dyn SchemaSource) + Send>;
 struct RemoteSource {
     lookups: mpsc::Sender<Lookup>,
     has_temp_database: bool,
+    is_import_mode: bool,
     cluster_version: ClusterVersion,
 }
 
@@ -96,6 +97,10 @@ impl SchemaSource for RemoteSource {
             true => Err(create_thread_error("the statement has ended")),
             false => Ok(()),
         }
+    }
+
+    fn is_import_mode(&self) -> bool {
+        self.is_import_mode
     }
 
     fn has_temp_database(&self) -> bool {
@@ -178,6 +183,7 @@ fn run_in_background<T: Send + 'static>(
     let remote_source = RemoteSource {
         lookups,
         has_temp_database: source.has_temp_database(),
+        is_import_mode: source.is_import_mode(),
         cluster_version: source.get_cluster_version(),
     };
     // The deepest statement needs more stack than the threads of Tokio's blocking pool have.

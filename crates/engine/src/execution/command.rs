@@ -1,7 +1,8 @@
 //! Runs the engine's own SQL and settings as statements of a transaction.
 
-use tenure_protocol::SqlError;
 use tenure_protocol::statement::SessionState;
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
+use tenure_sql::schema::SchemaSource;
 
 use super::write::{end_write, flush_write, prepare_write};
 use crate::connection::Connection;
@@ -71,6 +72,11 @@ pub(super) async fn assign_pragma(
     }
     let state = scope.context.task.environment.state.get();
     let pragmas = assignment.apply(state.pragmas, !scope.transaction.is_autocommit)?;
+    if pragmas.is_import_mode() && scope.get_connection().get_cluster_version() < ClusterVersion(7)
+    {
+        let message = "PRAGMA import_mode needs cluster version 7";
+        return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
+    }
     scope
         .context
         .task

@@ -78,6 +78,7 @@ impl Transaction {
         TransferReadiness {
             block_reason: is_large.then_some(BlockReason::LargeTransaction),
             transaction: Some(self.id),
+            snapshot_version: self.snapshot.as_ref().map(|it| it.get_version()),
             size: self.get_transfer_size(),
             reopen_time,
             unstaged_size,

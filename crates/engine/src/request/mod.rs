@@ -17,6 +17,7 @@ mod queued_batch;
 pub mod reordering;
 mod running;
 mod savepoint;
+mod shared_snapshots;
 mod statement;
 mod step;
 mod worker_batch;

@@ -8,6 +8,7 @@ use super::commit::{CommitOutcome, commit_transaction, run_deferred_work};
 use super::savepoint::{
     create_savepoint, find_savepoint, release_savepoint, roll_back_to_savepoint,
 };
+use super::shared_snapshots::{is_snapshot_command, run_snapshot_command};
 use super::statement::{continue_portal, execute_statement};
 use crate::OutputSink;
 use crate::cursor::declaration::close_cursor;
@@ -60,6 +61,9 @@ pub async fn run_step(
             Err(abort_for_conflict(scope))
         }
         _ if phase == StepPhase::DeferredWork => Box::pin(run_deferred_work(scope)).await,
+        Step::Execute(execution) if is_snapshot_command(execution) => {
+            run_snapshot_command(scope, execution, outputs)
+        }
         Step::Execute(execution) => execute_statement(scope, execution, false, outputs).await,
         // The boxes keep the future of an ordinary request small.
         Step::Fetch(limit) => Box::pin(continue_portal(scope, *limit, outputs)).await,

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
+use tenure_pages::Version;
 use tenure_protocol::Lsn;
 use tenure_protocol::messages::compute_control::{CommitProgress, IndexProgress};
 use tenure_protocol::statement::StateId;
@@ -27,6 +28,7 @@ pub enum BlockReason {
 pub struct TransferReadiness {
     pub block_reason: Option<BlockReason>,
     pub transaction: Option<StateId>,
+    pub snapshot_version: Option<Version>,
     /// The memory of all that can be sent ahead of a freeze.
     pub size: usize,
     /// The memory of what only the final part can have, which includes the statement of each unfinished cursor.

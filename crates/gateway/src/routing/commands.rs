@@ -8,7 +8,7 @@ use tenure_protocol::messages::session::{
 };
 use tenure_protocol::notification::NotificationRead;
 use tenure_protocol::outcome::{OutcomeQuery, RequestOutcome};
-use tenure_protocol::statement::{PragmaSet, Reply, Request, Step};
+use tenure_protocol::statement::{Reply, Request, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::attachment::Phase;
@@ -113,7 +113,7 @@ impl Session {
     fn adopt_state(&mut self, reply: &Reply) {
         self.pins.has_temp_object = reply.state.temp_objects.is_some();
         self.pins.set_advisory_locks(reply.state.advisory_locks);
-        self.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
+        self.pins.has_pragma = reply.state.pragmas.is_pinning();
         self.transaction = TransactionVersion::from_state(&reply.state);
         self.is_listening = reply.state.listener.is_some();
     }

@@ -156,7 +156,7 @@ impl Session {
             timeouts: self.parameters.get_timeouts(),
             steps: take(&mut self.batch.steps),
         };
-        self.is_prepared_pin_reported = self.statements.has_named();
+        self.is_prepared_pin_reported = self.has_prepared_pin();
         self.has_unlisten |=
             request.state.listener.is_some() && request.steps.iter().any(is_unlisten_step);
         let may_commit = take(&mut self.batch.may_commit);

@@ -372,7 +372,7 @@ impl Session {
                     .map_or(CommandTag::SELECT, |it| it.tag)
             }
             Statement::Fetch(fetch) => fetch.tag,
-            Statement::SetConfig { .. } => CommandTag::SELECT,
+            Statement::SetConfig { .. } | Statement::ExportSnapshot => CommandTag::SELECT,
             _ => CommandTag("SHOW"),
         })
     }

@@ -4,7 +4,7 @@
 //! `replacement::messages` has the rules for changing an image.
 
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::notification::NotificationRead;
 use tenure_protocol::statement::{CursorId, Format, IntervalStyle, SessionState, TimeZoneId};
+use tenure_protocol::version::FieldSince;
 use tenure_protocol::{IsolationName, SqlError};
 
 use super::Session;
@@ -22,6 +23,7 @@ use super::portals::{Arguments, Portal, Progress, create_time_settings_error};
 use super::prepared::{PreparedImage, PreparedStatements};
 use super::savepoints::Savepoints;
 use super::transaction::Transaction;
+use super::transaction_timeout::TransactionTimer;
 use crate::drain::CountedSession;
 use crate::replacement::ReplacementError;
 use crate::shard::{HandleImage, SessionHandle, Shard};
@@ -60,6 +62,9 @@ pub(super) struct SessionImage {
     has_implicit_lock: Option<bool>,
     is_skipping_to_sync: bool,
     is_awaiting_sync: bool,
+    /// What remains of the `transaction_timeout`.
+    #[serde(default, with = "FieldSince::<7>")]
+    remaining_transaction_time: Option<Duration>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -140,6 +145,7 @@ impl Session {
             is_skipping_to_sync,
             is_awaiting_sync,
             block_started_at: _,
+            transaction_timer,
         } = self;
         let mut shared = SharedValues::new();
         let statement_indexes = (statements.iter())
@@ -204,6 +210,8 @@ impl Session {
             has_implicit_lock: Some(*has_implicit_lock),
             is_skipping_to_sync: *is_skipping_to_sync,
             is_awaiting_sync: *is_awaiting_sync,
+            remaining_transaction_time: (transaction_timer.as_ref())
+                .map(TransactionTimer::get_remaining_time),
         }
     }
 }
@@ -270,6 +278,8 @@ impl SessionImage {
         handle.set_transaction_status(self.transaction.get_status());
         handle.set_application_name(parameters.get_application_name());
         Ok(Session {
+            transaction_timer: (self.remaining_transaction_time)
+                .map(|time| TransactionTimer::start(&handle, time)),
             error_source: Default::default(),
             client,
             handle,

@@ -223,6 +223,7 @@ impl Session {
             _ => {
                 let limits = self.handle.get_limits();
                 self.parameters.set_value(name, value, is_local, limits)?;
+                self.update_transaction_timer();
                 return Ok(());
             }
         }
@@ -372,11 +373,12 @@ impl Session {
     }
 }
 
-/// Returns no columns for a statement other than `SHOW` and `set_config`.
+/// Returns no columns for a statement other than `SHOW`, `set_config` and `pg_export_snapshot`.
 fn list_show_columns(statement: &Statement) -> Vec<Column> {
     let names = match statement {
         Statement::Show(name) => vec![parameters::get_canonical_name(name)],
         Statement::SetConfig { .. } => vec!["set_config"],
+        Statement::ExportSnapshot => vec!["pg_export_snapshot"],
         Statement::ShowAll => vec!["name", "setting", "description"],
         _ => Vec::new(),
     };

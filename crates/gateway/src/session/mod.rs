@@ -29,6 +29,7 @@ mod prepared;
 mod savepoints;
 mod statements;
 mod transaction;
+mod transaction_timeout;
 mod transfer;
 mod yield_points;
 
@@ -49,6 +50,7 @@ use self::portals::Portal;
 use self::prepared::PreparedStatements;
 use self::savepoints::Savepoints;
 use self::transaction::Transaction;
+use self::transaction_timeout::TransactionTimer;
 use crate::limits::MemoryCharge;
 use crate::shard::SessionHandle;
 use crate::wire::backend::{self, Severity};
@@ -112,6 +114,7 @@ pub(crate) struct Session {
     is_awaiting_sync: bool,
     /// When the client began a block whose first statement has not come yet.
     block_started_at: Option<std::time::Instant>,
+    transaction_timer: Option<TransactionTimer>,
 }
 
 enum Event {
@@ -161,6 +164,7 @@ impl Session {
             error_source: Default::default(),
             is_awaiting_sync: false,
             block_started_at: None,
+            transaction_timer: None,
         }
     }
 
@@ -297,6 +301,9 @@ impl Session {
     }
 
     async fn plan_next_message(&mut self, message: Message, is_sync_point: bool) -> Outcome {
+        if self.is_awaiting_sync {
+            self.update_transaction_timer();
+        }
         // A full batch waits for the next message, since a `Sync` lets a lone statement commit by itself.
         if !is_sync_point && self.batch.is_full() {
             self.run_batch().await?;
@@ -386,13 +393,16 @@ impl Session {
             self.transaction_isolation = None;
             self.parameters.commit_changes();
             self.drop_portals();
+            self.transaction_timer = None;
             notification_outcome = self.write_notifications();
+        } else {
+            self.update_transaction_timer();
         }
         if self.parameters.report_changes(&mut self.client.output) {
             (self.handle).set_application_name(self.parameters.get_application_name());
         }
-        if self.is_prepared_pin_reported != self.statements.has_named() {
-            self.is_prepared_pin_reported = self.statements.has_named();
+        if self.is_prepared_pin_reported != self.has_prepared_pin() {
+            self.is_prepared_pin_reported = self.has_prepared_pin();
             (self.handle).update_prepared_pin(self.is_prepared_pin_reported);
         }
         self.update_lease_retention();
@@ -409,6 +419,11 @@ impl Session {
         }
         notification_outcome?;
         self.flush_output().await
+    }
+
+    /// The driver of an import names a statement for each `COPY`. That moves as under the policy `migrate`.
+    fn has_prepared_pin(&self) -> bool {
+        self.statements.has_named() && !self.state.pragmas.is_import_mode()
     }
 
     async fn read_message(&mut self) -> Outcome<Message> {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{Execution, Format, RowLimit, Step, TypeOid};
+use tenure_sql_core::directives::{EXPORT_SNAPSHOT_QUERY, IMPORT_SNAPSHOT_PREFIX};
 use tenure_sql_core::{
     CommandTag, EngineStatement, SYNTAX_CHECK_DIRECTIVE, Statement, bind_arguments,
     classify_statement, is_grammar_error, may_call_set_config, split_statements,
@@ -105,6 +106,7 @@ impl Session {
         sql: &Bytes,
         options: ResultOptions,
     ) -> Outcome {
+        self.update_transaction_timer();
         self.check_allowed(&statement)?;
         let tag = match statement {
             Statement::Engine(_) if self.is_needless_unlock(sql, &options) => {
@@ -202,6 +204,19 @@ impl Session {
                 (self.run_savepoint_step(Step::RollbackToSavepoint(name))).await?;
                 CommandTag("ROLLBACK")
             }
+            Statement::ExportSnapshot => {
+                self.push_snapshot_command(
+                    EXPORT_SNAPSHOT_QUERY.into(),
+                    CommandTag::SELECT,
+                    options,
+                );
+                return Ok(());
+            }
+            Statement::ImportSnapshot(identifier) => {
+                let sql = [IMPORT_SNAPSHOT_PREFIX, &identifier].concat();
+                self.push_snapshot_command(sql.into(), CommandTag("SET"), options);
+                return Ok(());
+            }
             Statement::Unlisten if self.may_be_listening() => {
                 let statement = EngineStatement {
                     tag: CommandTag::UNLISTEN,
@@ -231,6 +246,14 @@ impl Session {
         };
         self.batch.push_response(Response::Complete(tag));
         Ok(())
+    }
+
+    fn push_snapshot_command(&mut self, sql: Bytes, tag: CommandTag, options: ResultOptions) {
+        let statement = EngineStatement {
+            tag,
+            can_write: false,
+        };
+        self.push_execution(Execution::new(sql), statement, options);
     }
 
     async fn execute_prepared(

@@ -243,7 +243,10 @@ impl Session {
         }
         if is_commit {
             self.push_commit(StepOutput::Discard);
-            if self.parameters.has_uncommitted_changes() || self.transaction_isolation.is_some() {
+            if self.parameters.has_uncommitted_changes()
+                || self.transaction_isolation.is_some()
+                || self.transaction_timer.is_some()
+            {
                 self.run_batch().await?;
                 self.transaction_isolation = None;
                 self.parameters.commit_changes();
@@ -253,6 +256,7 @@ impl Session {
             self.roll_back_transaction().await?;
         }
         self.drop_portals();
+        self.transaction_timer = None;
         if is_chained {
             self.begin_block(options).await?;
         }

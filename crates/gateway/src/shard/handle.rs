@@ -8,7 +8,7 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,7 @@ use tenure_protocol::{
     ClusterVersion, DatabaseId, LoginAccess, LoginGrant, ResourceLimits, Route, SessionId,
     SqlError, SqlState,
 };
+use tokio::task::AbortHandle;
 
 use super::activity::Activity;
 use super::statistics::truncate_text;
@@ -488,6 +489,18 @@ impl SessionHandle {
 
     pub async fn receive_delivery(&self) -> Delivery {
         poll_fn(|context| self.poll_delivery(context)).await
+    }
+
+    /// Closes the session with `error` at `deadline`, unless the returned task is aborted first.
+    pub fn schedule_termination(&self, deadline: Instant, error: SqlError) -> AbortHandle {
+        let (shard, database, id) = (self.shard.clone(), self.database, self.id);
+        let task = tokio::task::spawn_local(async move {
+            tokio::time::sleep_until(deadline.into()).await;
+            shard.update_router(database, |router, now| {
+                router.request_termination(id, error, now)
+            });
+        });
+        task.abort_handle()
     }
 
     /// Releases the lease once no request can commit any more, and discards the remaining deliveries.

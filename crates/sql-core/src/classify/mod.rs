@@ -54,6 +54,10 @@ pub enum Statement<'a> {
         is_local: bool,
     },
     SetTransaction(TransactionOptions),
+    /// `SELECT pg_export_snapshot()`.
+    ExportSnapshot,
+    /// `SET TRANSACTION SNAPSHOT`, with its identifier.
+    ImportSnapshot(String),
     SetSessionCharacteristics(TransactionOptions),
     Show(String),
     ShowAll,
@@ -179,7 +183,7 @@ pub fn classify_statement(sql: &str) -> Result<Statement<'_>, SqlError> {
         return Ok(Statement::Empty);
     };
     if command.matches_text("SELECT")
-        && let Some(statement) = session::parse_set_config(cursor.clone())
+        && let Some(statement) = session::parse_session_query(cursor.clone())
     {
         return Ok(statement);
     }

@@ -175,6 +175,9 @@ fn parse_set<'a>(cursor: &mut TokenCursor<'a>) -> ParseResult<'a> {
         ));
     }
     let is_local = !cursor.accept("SESSION") && cursor.accept("LOCAL");
+    if cursor.accept("TRANSACTION SNAPSHOT") {
+        return Ok(Statement::ImportSnapshot(cursor.take_option_value()?));
+    }
     if cursor.accept("TRANSACTION") {
         return Ok(Statement::SetTransaction(parse_transaction_options(
             cursor,
@@ -221,8 +224,12 @@ fn parse_zone_interval(cursor: &mut TokenCursor<'_>) -> Result<String, SqlError>
     })
 }
 
-/// Parses what follows `SELECT`, if that is only a call of `set_config` on literals.
-pub(super) fn parse_set_config<'a>(mut cursor: TokenCursor<'a>) -> Option<Statement<'a>> {
+/// Parses what follows `SELECT`, if that is only a call of `pg_export_snapshot`, or of `set_config` on literals.
+pub(super) fn parse_session_query<'a>(mut cursor: TokenCursor<'a>) -> Option<Statement<'a>> {
+    if cursor.accept_call("pg_export_snapshot") {
+        let is_complete = cursor.accept(")") && cursor.expect_end().is_ok();
+        return is_complete.then_some(Statement::ExportSnapshot);
+    }
     cursor.accept_call("set_config").then_some(())?;
     let mut take_string = || {
         cursor.peek().filter(Token::is_string)?;

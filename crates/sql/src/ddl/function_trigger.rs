@@ -516,6 +516,9 @@ pub(super) fn fire_truncate_triggers(
     tables: &[StoredObject],
     timing: TriggerTiming,
 ) -> Result<(), SqlError> {
+    if script.schema.source.is_import_mode() {
+        return Ok(());
+    }
     let tables = tables.iter().map(|it| (it.namespace, &*it.name));
     let calls =
         script

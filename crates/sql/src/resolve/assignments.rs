@@ -150,7 +150,10 @@ impl Resolver<'_> {
             let view_default = self.resolve_view_default(relation, column)?;
             return Ok(view_default.unwrap_or_else(|| create_default(relation, column)));
         }
-        check_writable(column, overrides_identity)?;
+        check_writable(
+            column,
+            overrides_identity || self.get_schema().source.is_import_mode(),
+        )?;
         let value = self.resolve_converted(source, matches!(column.data_type, Type::Time(_)))?;
         let keeps_text = column.is_legacy && column.data_type == Type::Jsonb;
         let is_string_literal = value.data_type == Type::Unknown && value.as_constant().is_some();

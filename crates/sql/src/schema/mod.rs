@@ -128,6 +128,11 @@ pub trait SchemaSource {
         &NoEnvironment
     }
 
+    /// With `PRAGMA import_mode`, any statement can assign an identity column, and `TRUNCATE` fires no trigger.
+    fn is_import_mode(&self) -> bool {
+        false
+    }
+
     /// Returning `false` avoids the query that would open the temp database.
     fn has_temp_database(&self) -> bool {
         true

@@ -18,8 +18,8 @@ use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
 use crate::wire::backend;
 use tenure_sql_core::settings::{
     self, APPLICATION_NAME, DEFINITIONS, IDLE_IN_TRANSACTION_TIMEOUT, LOCK_TIMEOUT,
-    SESSION_AUTHORIZATION, STATEMENT_TIMEOUT, TIME_ZONE, find_definition, normalize_value,
-    parse_milliseconds,
+    SESSION_AUTHORIZATION, STATEMENT_TIMEOUT, TIME_ZONE, TRANSACTION_TIMEOUT, find_definition,
+    normalize_value, parse_milliseconds,
 };
 pub(super) use tenure_sql_core::settings::{
     DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY, format_boolean, get_canonical_name,
@@ -85,6 +85,7 @@ pub(crate) struct Parameters {
     limited_statement_timeout: Option<SmolStr>,
     /// Derived from `current`, since every request needs them.
     timeouts: Timeouts,
+    transaction_timeout_ms: u32,
     time_zone: TimeZoneId,
     interval_style: IntervalStyle,
     is_read_only_by_default: bool,
@@ -127,6 +128,7 @@ impl ParametersImage {
             resource_limits: ResourceLimits::DEFAULT,
             limited_statement_timeout: None,
             timeouts: Timeouts::default(),
+            transaction_timeout_ms: 0,
             time_zone: TimeZoneId::default(),
             interval_style: Default::default(),
             is_read_only_by_default: false,
@@ -158,6 +160,7 @@ impl Parameters {
             resource_limits: ResourceLimits::DEFAULT,
             limited_statement_timeout: None,
             timeouts: Timeouts::default(),
+            transaction_timeout_ms: 0,
             time_zone: TimeZoneId::default(),
             interval_style: IntervalStyle::default(),
             is_read_only_by_default: false,
@@ -221,6 +224,10 @@ impl Parameters {
 
     pub(super) fn get_timeouts(&self) -> Timeouts {
         self.timeouts
+    }
+
+    pub(super) fn get_transaction_timeout_ms(&self) -> u32 {
+        self.transaction_timeout_ms
     }
 
     pub(super) fn get_time_zone(&self) -> TimeZoneId {
@@ -413,6 +420,7 @@ impl Parameters {
             lock_ms: get_timeout(LOCK_TIMEOUT).unwrap_or(0),
             idle_in_transaction_ms: get_timeout(IDLE_IN_TRANSACTION_TIMEOUT).unwrap_or(0),
         };
+        self.transaction_timeout_ms = get_timeout(TRANSACTION_TIMEOUT).unwrap_or(0);
         let mut limited = self.timeouts;
         self.resource_limits.limit_timeouts(&mut limited);
         self.limited_statement_timeout =
