@@ -10,11 +10,13 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
+use tenure_postgres_import::is_postgres_uri;
 
 use super::database_command::{DatabaseCommand, ListOptions, Settings};
 use super::login::run_login_command;
 use super::long_statements::format_long_statements;
 use super::output::{Column, add_formatted_durations, format_fields, format_table, format_value};
+use super::postgres_import::import_postgres_database;
 use super::transfer::{export_database, import_database};
 use super::{AdminClient, Cluster, Invocation, get_database_url, get_list, get_text, handoff};
 use crate::cluster_directory;
@@ -133,15 +135,24 @@ pub async fn run_database_command(invocation: Invocation<DatabaseCommand>) -> an
         }
         DatabaseCommand::Import {
             name,
-            file,
+            source,
+            postgres_options,
             keeps_values,
             size,
             settings,
         } => {
             let request = build_create_request(&name, size, &settings);
+            if let Some(uri) = source.to_str().filter(|it| is_postgres_uri(it)) {
+                ensure!(!keeps_values, "--keep-values needs a SQLite file");
+                return import_postgres_database(cluster, &request, uri, &postgres_options).await;
+            }
+            ensure!(
+                !postgres_options.follow && !postgres_options.abort,
+                "--follow and --abort need a postgresql:// URI"
+            );
             publish_password(
                 cluster,
-                &import_database(cluster, &request, &file, keeps_values).await?,
+                &import_database(cluster, &request, source.as_ref(), keeps_values).await?,
             )
         }
         DatabaseCommand::Export {
@@ -259,7 +270,7 @@ fn build_create_request(name: &str, size: Option<String>, settings: &Settings) -
     request
 }
 
-async fn create_database(cluster: &Cluster, request: &Value) -> anyhow::Result<()> {
+pub(super) async fn create_database(cluster: &Cluster, request: &Value) -> anyhow::Result<()> {
     let created = cluster.client.post(&["databases"], request).await?;
     publish_password(cluster, &created)
 }

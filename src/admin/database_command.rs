@@ -51,13 +51,21 @@ Examples:
         #[command(flatten)]
         settings: Settings,
     },
-    /// Create a database from a SQLite file, which is only read
-    #[command(after_help = "Example:\n  tenure db import shop shop.db")]
+    /// Create a database from a PostgreSQL database, or from a SQLite file, which is only read
+    ///
+    /// It first reports what Tenure would refuse or treat differently in a PostgreSQL database, and then copies one
+    /// snapshot. After any interruption, the same command resumes.
+    #[command(after_help = "\
+Examples:
+  tenure db import shop shop.db
+  tenure db import shop postgresql://owner@db.example.com/shop --follow")]
     Import {
         /// The new database
         name: String,
-        /// The SQLite file
-        file: PathBuf,
+        /// The SQLite file, or a postgresql:// URI. Other users can see an argument, so put the password in PGPASSWORD
+        source: OsString,
+        #[command(flatten)]
+        postgres_options: super::postgres_import::PostgresOptions,
         /// If a value cannot be converted, import all as they are, as for an export of an earlier release
         #[arg(long = "keep-values")]
         keeps_values: bool,

@@ -6,6 +6,7 @@
 mod catalog;
 mod client;
 mod cluster;
+mod connector;
 mod database;
 mod database_command;
 mod diagnostics;
@@ -15,6 +16,7 @@ mod long_statements;
 mod migration;
 mod node;
 mod output;
+mod postgres_import;
 mod transfer;
 
 use std::path::PathBuf;

@@ -19,6 +19,14 @@ impl Output {
     }
 
     /// Prints `response` under `--json`, and otherwise `text`.
+    /// Prints a result that precedes or follows the response, which alone goes to stdout under `--json`.
+    pub fn print_event(self, text: &str) {
+        match self.is_json {
+            true => self.print_progress(text),
+            false => drop(writeln!(io::stdout(), "{text}")),
+        }
+    }
+
     pub fn print_result(self, response: &Value, text: &str) -> anyhow::Result<()> {
         if self.is_json {
             writeln!(io::stdout(), "{response:#}")?;

@@ -1,6 +1,9 @@
 //! Moving a database between PostgreSQL and Tenure: with `pg_dump`, and with `tenure db import`.
 
+mod checks;
+mod command;
 mod dumps;
+mod following;
 mod sessions;
 
 use tenure_test_support as support;

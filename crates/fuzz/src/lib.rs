@@ -18,6 +18,7 @@ mod catalog;
 mod client;
 mod engine;
 mod proposer;
+mod replication;
 mod routines;
 mod sql;
 mod storage;
@@ -50,6 +51,7 @@ pub const TARGETS: &[Target] = &[
     engine::SCRIPTS,
     engine::TRANSFER_PARTS,
     engine::FOLLOWED_RECORDS,
+    replication::REPLICATION_MESSAGES,
 ];
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {

@@ -1,6 +1,5 @@
 //! `tenure db migrate`: applies a SQL file once to each of many databases.
 
-mod connector;
 mod script;
 
 use std::num::NonZeroUsize;
@@ -13,18 +12,14 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use self::connector::{ConnectionOptions, Connector};
 use self::script::{Outcome, Script};
+use super::connector::{ConnectionOptions, Connector, is_certificate_error, is_transient_error};
 use super::database::fetch_databases;
 use super::output::{Column, format_table};
 use super::{AdminClient, Cluster, get_text};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The errors of a conflict, a full database, and a lost writer or gateway.
-const TRANSIENT_STATES: [&str; 7] = [
-    "08007", "40001", "40P01", "53300", "57P01", "57P02", "57P03",
-];
 /// The closed session's lease can outlast the first attempts to stop its database.
 const STOP_DELAYS_MS: [u64; 3] = [5, 20, 200];
 const PROGRESS_TEMPLATE: &str = "{msg} [{wide_bar}] {human_pos}/{human_len} databases, {eta} left";
@@ -97,7 +92,8 @@ pub(super) async fn migrate_databases(
 ) -> anyhow::Result<()> {
     let script =
         read_script(&options).with_context(|| format!("cannot use {}", options.file.display()))?;
-    let connector = Connector::new(&cluster.client, &options.connection).await?;
+    let connector =
+        Connector::new(&cluster.client, &options.connection, "tenure db migrate").await?;
     let mut report = Report::default();
     let targets = list_targets(
         &cluster.client,
@@ -193,23 +189,15 @@ async fn apply_with_retries(connector: &Connector<'_>, script: &Script, name: &s
             Ok(outcome) => return outcome,
             Err(error) => error,
         };
-        let (message, is_transient) = match error
+        let message = match error
             .downcast_ref()
             .and_then(tokio_postgres::Error::as_db_error)
         {
-            Some(error) => (
-                format!("{}: {}", error.code().code(), error.message()),
-                TRANSIENT_STATES.contains(&error.code().code()),
-            ),
-            None if connector::is_certificate_error(&error) => {
-                (format!("{error:#}; check --gateway-ca-file"), false)
-            }
-            None => (
-                format!("{error:#}"),
-                connector::is_connection_failure(&error),
-            ),
+            Some(error) => format!("{}: {}", error.code().code(), error.message()),
+            None if is_certificate_error(&error) => format!("{error:#}; check --gateway-ca-file"),
+            None => format!("{error:#}"),
         };
-        if !is_transient
+        if !is_transient_error(&error)
             || first_failure_time
                 .get_or_insert_with(Instant::now)
                 .elapsed()

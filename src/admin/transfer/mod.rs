@@ -49,7 +49,7 @@ impl Drop for WorkDirectory {
 }
 
 /// It is drawn only if stderr is a terminal.
-fn create_progress_bar(message: &'static str, size: u64) -> anyhow::Result<ProgressBar> {
+pub fn create_progress_bar(message: &'static str, size: u64) -> anyhow::Result<ProgressBar> {
     let style = ProgressStyle::with_template(PROGRESS_TEMPLATE)?.progress_chars("=> ");
     let bar = ProgressBar::new(size)
         .with_style(style)

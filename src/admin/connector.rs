@@ -24,6 +24,10 @@ use crate::admin::{AdminClient, get_list, get_text};
 /// A login also lists the gateways that are up.
 const LOGIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The errors of a conflict, a full database, and a lost writer or gateway.
+const TRANSIENT_STATES: [&str; 7] = [
+    "08007", "40001", "40P01", "53300", "57P01", "57P02", "57P03",
+];
 
 #[derive(Debug, clap::Args)]
 pub struct ConnectionOptions {
@@ -38,6 +42,7 @@ pub struct ConnectionOptions {
 pub struct Connector<'a> {
     admin: &'a AdminClient,
     options: &'a ConnectionOptions,
+    application_name: &'a str,
     tls: MakeRustlsConnect,
     login: Mutex<(Value, Instant)>,
     connection_count: Cell<usize>,
@@ -83,9 +88,17 @@ pub fn is_certificate_error(error: &anyhow::Error) -> bool {
         .any(|cause| matches!(cause, TlsError::InvalidCertificate(_)))
 }
 
+/// Returns whether another attempt in a new session can avoid `error`.
+pub fn is_transient_error(error: &anyhow::Error) -> bool {
+    match error.downcast_ref().and_then(tokio_postgres::Error::code) {
+        Some(state) => TRANSIENT_STATES.contains(&state.code()),
+        None => !is_certificate_error(error) && is_connection_failure(error),
+    }
+}
+
 /// Returns whether another attempt can avoid `error`, which has no SQLSTATE. That is not so if the
 /// driver cannot encode or decode a message, or the gateway refuses TLS.
-pub fn is_connection_failure(error: &anyhow::Error) -> bool {
+fn is_connection_failure(error: &anyhow::Error) -> bool {
     let Some(driver_error) = error.downcast_ref::<tokio_postgres::Error>() else {
         // The gateway or the admin API has not answered.
         return true;
@@ -102,10 +115,12 @@ impl<'a> Connector<'a> {
     pub async fn new(
         admin: &'a AdminClient,
         options: &'a ConnectionOptions,
+        application_name: &'a str,
     ) -> anyhow::Result<Self> {
         Ok(Self {
             admin,
             options,
+            application_name,
             tls: MakeRustlsConnect::new(
                 load_tls_config(options).context("cannot read --gateway-ca-file")?,
             ),
@@ -148,7 +163,7 @@ impl<'a> Connector<'a> {
             })
             .user(get_text(login, "user")?)
             .password(get_text(login, "password")?)
-            .application_name("tenure db migrate")
+            .application_name(self.application_name)
             .keepalives_idle(CONNECT_TIMEOUT);
         Ok(config)
     }
