@@ -59,7 +59,7 @@ async fn run_load(source: &Client, is_stopped: &Cell<bool>) {
 
 /// Returns when the copy shows a commit that follows this call. It never shows a part of a transfer.
 async fn wait_for_progress(fixture: &Fixture) {
-    let query = "SELECT count(*), coalesce(sum(delta), 0) = (SELECT sum(balance) FROM accounts WHERE id > 50), (TABLE totals) FROM transfers";
+    let query = "SELECT count(*), coalesce(sum(delta), 0) = (SELECT sum(balance) FROM accounts WHERE id > 50), (SELECT total FROM totals) FROM transfers";
     let read_count = async |client: &Client| {
         let line = query_lines(client, query).await.remove(0);
         line.strip_suffix("|t|0.00")

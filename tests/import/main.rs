@@ -4,6 +4,7 @@ mod checks;
 mod command;
 mod dumps;
 mod following;
+mod materialized_views;
 mod sessions;
 
 use tenure_test_support as support;

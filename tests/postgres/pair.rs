@@ -163,6 +163,8 @@ impl Session {
         let sql = "SELECT string_agg(oid::regclass::text, ', ') FROM pg_class
             WHERE relkind = 'S' AND oid NOT IN (SELECT objid FROM pg_depend WHERE deptype IN ('a', 'i'))";
         self.drop_objects("SEQUENCE", sql);
+        let sql = "SELECT string_agg(oid::regclass::text, ', ') FROM pg_class WHERE relkind = 'm'";
+        self.drop_objects("MATERIALIZED VIEW", sql);
         for kind in ["view", "table"] {
             let names = self.list_relations(kind).join(", ");
             if !names.is_empty() {

@@ -36,7 +36,11 @@ struct Checksum {
 
 impl Checksum {
     fn add_row(&mut self, line: &[u8]) {
-        let hash = Sha256::digest(line)[..16]
+        // Tenure escapes that mark at the start of its output.
+        let (mark, rest) = line
+            .strip_prefix(br"\357\273\277")
+            .map_or((&[][..], line), |rest| (BYTE_ORDER_MARK, rest));
+        let hash = Sha256::new_with_prefix(mark).chain_update(rest).finalize()[..16]
             .iter()
             .fold(0, |hash, byte| hash << 8 | u128::from(*byte));
         *self = Self {

@@ -306,18 +306,18 @@ impl Relation<'_> {
             statement
                 .sql
                 .push_str(if index == 0 { " WHERE " } else { " AND " });
-            // `IS NULL` would also match a composite value whose fields are all NULL.
+            // Without the cast, `IS NULL` would also match a composite value whose fields are all NULL.
             match value {
                 Value::Null if field.column.has_exact_equality => {
                     write!(statement.sql, "{name} IS ")?
                 }
-                Value::Null => write!(statement.sql, "{name} IS NOT DISTINCT FROM ")?,
+                Value::Null => write!(statement.sql, "{name}::text IS ")?,
                 _ if has_key || field.column.has_exact_equality => {
                     write!(statement.sql, "{name} = ")?
                 }
                 _ => write!(
                     statement.sql,
-                    "num_nonnulls({name}) = 1 AND concat({name}) = "
+                    "{name}::text IS NOT NULL AND concat({name}) = "
                 )?,
             }
             statement.push_value(value)?;

@@ -9,4 +9,5 @@ pub const TYPE_DEFINITION_QUERY: &str =
 /// `definition` is that of a type, or of a row of `sqlite_schema` with a marker.
 pub fn needs_version_7(definition: &str) -> bool {
     definition.contains(&format!(" || '{ASCII_COLLATION_SUFFIX}'"))
+        || definition.contains(r#""materialization":"#)
 }

@@ -88,6 +88,10 @@ impl Plan {
         let schema = Schema::new(connection, &connection.relations.schema);
         (plan.table_use.nested_names.iter())
             .try_for_each(|name| schema.check_stored_query(name))?;
+        if !plan.effects.changes_schema {
+            (plan.table_use.read_main_tables.iter())
+                .try_for_each(|name| schema.check_populated(name))?;
+        }
         if !plan.translation.is_definition {
             if plan.has_nested_statements() || sql.is_some_and(|it| it.contains(TARGET_LOOKUP)) {
                 schema.request_sequence_migrations()?;

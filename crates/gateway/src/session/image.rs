@@ -4,7 +4,7 @@
 //! `replacement::messages` has the rules for changing an image.
 
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -64,7 +64,7 @@ pub(super) struct SessionImage {
     is_awaiting_sync: bool,
     /// What remains of the `transaction_timeout`.
     #[serde(default, with = "FieldSince::<7>")]
-    remaining_transaction_time: Option<Duration>,
+    remaining_transaction_ms: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -210,8 +210,8 @@ impl Session {
             has_implicit_lock: Some(*has_implicit_lock),
             is_skipping_to_sync: *is_skipping_to_sync,
             is_awaiting_sync: *is_awaiting_sync,
-            remaining_transaction_time: (transaction_timer.as_ref())
-                .map(TransactionTimer::get_remaining_time),
+            remaining_transaction_ms: (transaction_timer.as_ref())
+                .map(TransactionTimer::get_remaining_ms),
         }
     }
 }
@@ -278,8 +278,8 @@ impl SessionImage {
         handle.set_transaction_status(self.transaction.get_status());
         handle.set_application_name(parameters.get_application_name());
         Ok(Session {
-            transaction_timer: (self.remaining_transaction_time)
-                .map(|time| TransactionTimer::start(&handle, time)),
+            transaction_timer: (self.remaining_transaction_ms)
+                .map(|ms| TransactionTimer::start(&handle, ms)),
             error_source: Default::default(),
             client,
             handle,

@@ -17,16 +17,18 @@ pub(super) struct TransactionTimer {
 }
 
 impl TransactionTimer {
-    pub fn start(handle: &SessionHandle, timeout: Duration) -> Self {
+    pub fn start(handle: &SessionHandle, timeout_ms: u64) -> Self {
         let message = "terminating connection due to transaction timeout";
         let error = SqlError::new(SqlState::TRANSACTION_TIMEOUT, message);
-        let deadline = Instant::now() + timeout;
+        let deadline = Instant::now() + Duration::from_millis(timeout_ms);
         let task = handle.schedule_termination(deadline, error);
         Self { deadline, task }
     }
 
-    pub fn get_remaining_time(&self) -> Duration {
-        self.deadline.saturating_duration_since(Instant::now())
+    pub fn get_remaining_ms(&self) -> u64 {
+        self.deadline
+            .saturating_duration_since(Instant::now())
+            .as_millis() as u64
     }
 }
 
@@ -42,8 +44,8 @@ impl Session {
         match self.parameters.get_transaction_timeout_ms() {
             0 => self.transaction_timer = None,
             timeout_ms if self.transaction_timer.is_none() => {
-                let timeout = Duration::from_millis(timeout_ms.into());
-                self.transaction_timer = Some(TransactionTimer::start(&self.handle, timeout));
+                self.transaction_timer =
+                    Some(TransactionTimer::start(&self.handle, timeout_ms.into()));
             }
             _ => {}
         }

@@ -28,6 +28,7 @@ const COMMANDS: &[(&str, CommandTag, bool)] = &[
     ("CALL", CommandTag::CALL, true),
     ("COMMENT", CommandTag("COMMENT"), true),
     ("TRUNCATE", CommandTag("TRUNCATE TABLE"), true),
+    ("REFRESH", CommandTag("REFRESH MATERIALIZED VIEW"), true),
     ("LISTEN", CommandTag("LISTEN"), true),
     ("NOTIFY", CommandTag("NOTIFY"), true),
 ];
@@ -42,6 +43,9 @@ const SCHEMA_COMMANDS: &[&str] = &[
     "CREATE TABLE",
     "CREATE INDEX",
     "CREATE VIEW",
+    "CREATE MATERIALIZED VIEW",
+    "ALTER MATERIALIZED VIEW",
+    "DROP MATERIALIZED VIEW",
     "CREATE TRIGGER",
     "DROP TABLE",
     "DROP INDEX",
@@ -80,10 +84,7 @@ const UNSUPPORTED_COMMANDS: &[(&[&str], &str)] = &[
         &["ATTACH", "DETACH", "IMPORT", "LOAD"],
         "A session can reach only its own database.",
     ),
-    (
-        &["CLUSTER", "CHECKPOINT", "REFRESH"],
-        "Remove the statement.",
-    ),
+    (&["CLUSTER", "CHECKPOINT"], "Remove the statement."),
 ];
 
 /// Returns `None`, with `cursor` unchanged, if `command` is not an engine command.
@@ -169,11 +170,19 @@ fn classify_schema_command(
         "CONSTRAINT",
     ]) {}
     let object = cursor.take_if(Token::is_name)?;
-    let command = format!("{} {}", verb.text, object.text).to_ascii_uppercase();
+    let mut command = format!("{} {}", verb.text, object.text).to_ascii_uppercase();
+    if object.matches_text("MATERIALIZED") && cursor.accept("VIEW") {
+        command.push_str(" VIEW");
+    }
     match SCHEMA_COMMANDS.iter().copied().find(|tag| *tag == command) {
         Some(tag) => Ok(EngineStatement {
             tag: match tag {
                 "CREATE TABLE" => find_table_creation_tag(cursor),
+                "CREATE MATERIALIZED VIEW"
+                    if find_table_creation_tag(cursor) == CommandTag::SELECT =>
+                {
+                    CommandTag::MATERIALIZED_SELECT
+                }
                 _ => CommandTag(tag),
             },
             can_write: true,

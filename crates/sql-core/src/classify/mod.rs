@@ -142,6 +142,8 @@ pub struct CommandTag(pub &'static str);
 
 impl CommandTag {
     pub const SELECT: Self = Self("SELECT");
+    /// Shown as `SELECT` with a row count, unless the statement was skipped.
+    const MATERIALIZED_SELECT: Self = Self("CREATE MATERIALIZED VIEW AS");
     pub const INSERT: Self = Self("INSERT");
     pub const UPDATE: Self = Self("UPDATE");
     pub const DELETE: Self = Self("DELETE");
@@ -162,6 +164,10 @@ impl CommandTag {
             Self::SELECT if row_count == Self::SKIPPED_ROW_COUNT => {
                 formatter.write_str("CREATE TABLE AS")
             }
+            Self::MATERIALIZED_SELECT => match row_count {
+                Self::SKIPPED_ROW_COUNT => formatter.write_str("CREATE MATERIALIZED VIEW"),
+                _ => write!(formatter, "SELECT {row_count}"),
+            },
             Self::INSERT => write!(formatter, "INSERT 0 {row_count}"),
             Self::SELECT | Self::UPDATE | Self::DELETE | Self::COPY | Self::FETCH | Self::MOVE => {
                 write!(formatter, "{} {row_count}", self.0)

@@ -3,6 +3,7 @@
 mod dropped_columns;
 mod dump_order;
 mod user_types;
+mod views;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -20,7 +21,6 @@ use super::deparse::describe_index_column;
 use super::objects::*;
 use super::tables::{SYSTEM_TABLES, get_class_oid};
 use super::views::SYSTEM_VIEWS;
-use crate::ddl::Outline;
 use crate::routines::trigger::{TriggerStub, get_trigger_name};
 use crate::schema::definition::{
     ColumnDefinition, ConstraintKind, Expression, Identity, IndexDefinition, KeyKind, KeyOperand,
@@ -276,22 +276,6 @@ impl Loader<'_> {
         }
     }
 
-    /// A view has no rule, so it depends on its relations itself.
-    fn resolve_view_references(&mut self) {
-        let mut pairs = BTreeSet::new();
-        for (index, namespace, name) in &self.view_sources {
-            let mut namespaces = [*namespace, Namespace::Main].into_iter();
-            pairs.extend(
-                namespaces.find_map(|it| Some([*index, self.find_stored_relation(it, name)?])),
-            );
-        }
-        for indexes in pairs {
-            let [dependent, referenced] =
-                indexes.map(|it| ("pg_class", self.catalog.relations[it].oid));
-            self.add_dependency(dependent, referenced, 0, "n");
-        }
-    }
-
     fn add_dependency(
         &mut self,
         dependent: (&'static str, u32),
@@ -326,7 +310,7 @@ impl Loader<'_> {
     }
 
     fn add_database(&mut self, namespace: Namespace) -> Result<(), SqlError> {
-        let mut objects = Vec::new();
+        let (mut objects, mut materialized_queries) = (Vec::new(), Vec::new());
         for object in self.schema.list_objects_in(namespace, "true", &[])? {
             self.schema
                 .get_source()
@@ -334,6 +318,8 @@ impl Loader<'_> {
             if let Some(parsed) = ParsedObject::parse(&object) {
                 self.oids.add_object(&object, &parsed);
                 objects.push((object, parsed));
+            } else if object.find_materialized_name().is_some() {
+                materialized_queries.push(object);
             }
         }
         if namespace == Namespace::Temp && !objects.is_empty() {
@@ -352,7 +338,9 @@ impl Loader<'_> {
                 .record_work(PARSING_COST * object.sql.len())?;
             self.add_object(&object, parsed)?;
         }
-        Ok(())
+        materialized_queries
+            .iter()
+            .try_for_each(|it| self.add_materialized_query(it))
     }
 
     fn get_schema_oid(&self, object: &StoredObject) -> u32 {
@@ -411,15 +399,7 @@ impl Loader<'_> {
                     view.name.ignores_case || object.is_legacy(),
                     columns,
                 );
-                self.catalog.relations[index].view = Some(view.into());
-                let outline = Outline::parse(object);
-                for source in &outline.sources {
-                    let name = source.name_index.map(|it| outline.get_name(it));
-                    let namespace = source.namespace.unwrap_or(object.namespace);
-                    let name = name.filter(|it| outline.is_relation(source, it));
-                    self.view_sources
-                        .extend(name.map(|it| (index, namespace, it)));
-                }
+                self.add_view_query(index, object, view);
             }
             (ParsedObject::OtherRelation, _) => {
                 _ = self.add_table_or_view(object, true, self.list_sqlite_columns(object)?)
@@ -633,6 +613,7 @@ impl Loader<'_> {
         );
         let table_index = self.add_table_or_view(object, table.ignores_case, columns);
         self.catalog.relations[table_index].is_unlogged = table.is_unlogged;
+        self.catalog.relations[table_index].materialization = table.materialization;
         self.catalog.relations[table_index].dropped_numbers = table.dropped_numbers.clone();
         let table_oid = self.catalog.relations[table_index].oid;
         if list_implicit_sequences(&table).is_some() {

@@ -231,7 +231,7 @@ impl<'a> Names<'a> {
                 Some(if is_array { entry.array_oid } else { entry.oid })
             }
             _ => (self.catalog.find_relation(schema_oid, name))
-                .filter(|it| matches!(it.kind, "r" | "v") && it.oid >= FIRST_USER_OID)
+                .filter(|it| matches!(it.kind, "r" | "v" | "m") && it.oid >= FIRST_USER_OID)
                 .map(|it| {
                     it.oid
                         + if is_array {

@@ -13,6 +13,7 @@ use crate::schema::Namespace;
 use crate::schema::definition::{
     Expression, ForeignKey, Identity, IndexDefinition, ViewDefinition,
 };
+use crate::schema::materialized_views::Materialization;
 
 /// The OID of the first of [`Catalog::type_members`], which is above every stored one.
 pub(super) const FIRST_TYPE_MEMBER_OID: u32 = 1_950_000_000;
@@ -35,6 +36,8 @@ pub(super) struct Catalog {
     pub routines: ObjectList<RoutineEntry>,
     /// The OIDs of those with each name.
     pub routines_by_name: HashMap<String, Vec<u32>>,
+    /// The views that have a row in `pg_rewrite`.
+    pub rule_oids: Vec<u32>,
     pub is_connect_revoked: bool,
     /// Sorted.
     pub comments: Vec<(CommentTarget, String)>,
@@ -105,6 +108,7 @@ pub(super) struct RelationEntry {
     pub has_triggers: bool,
     pub is_unlogged: bool,
     pub view: Option<Box<ViewDefinition>>,
+    pub materialization: Option<Materialization>,
 }
 
 pub(super) struct ColumnEntry {

@@ -30,7 +30,7 @@ SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, r
 FROM pg_authid;
 
 CREATE VIEW pg_rules AS
-SELECT NULL::name AS schemaname, NULL::name AS tablename, rulename, NULL::text AS definition FROM pg_rewrite;
+SELECT NULL::name AS schemaname, NULL::name AS tablename, rulename, NULL::text AS definition FROM pg_rewrite WHERE rulename <> '_RETURN';
 
 CREATE VIEW pg_seclabels AS
 SELECT objoid, classoid, objsubid, NULL::text AS objtype, NULL::oid AS objnamespace, NULL::text AS objname, provider, label

@@ -15,11 +15,12 @@ use crate::schema::definition::{Parser, QualifiedName};
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Schema, join_stored_name, split_stored_name};
 
-const OBJECT_KINDS: [&str; 12] = [
+const OBJECT_KINDS: [&str; 13] = [
     "TYPE",
     "DOMAIN",
     "TABLE",
     "VIEW",
+    "MATERIALIZED VIEW",
     "COLUMN",
     "INDEX",
     "CONSTRAINT",
@@ -128,11 +129,11 @@ fn get_key(
     let create_error = || create_missing_error(SqlState::UNDEFINED_TABLE, "relation", &name.name);
     let get_object = |kind| find_object(schema, kind, name, true)?.ok_or_else(create_error);
     let (object, entry_kind, entry_name) = match kind {
-        "TABLE" => (
-            get_object(ObjectKind::Table)?,
-            EntryKind::Relation,
-            String::new(),
-        ),
+        "TABLE" | "MATERIALIZED VIEW" => {
+            let table = get_object(ObjectKind::Table)?;
+            super::materialized_view::check_table_kind(&table, kind != "TABLE")?;
+            (table, EntryKind::Relation, String::new())
+        }
         "VIEW" => (
             get_object(ObjectKind::View)?,
             EntryKind::Relation,

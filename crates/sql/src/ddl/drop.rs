@@ -17,6 +17,7 @@ use super::dependencies::{
 };
 use super::function_trigger::fire_truncate_triggers;
 use super::index::drop_indexes;
+use super::materialized_view::{add_materialized_parts, check_table_kind};
 use super::names::{find_object, qualify_name};
 use super::reference_graph::ReferenceGraph;
 use super::routine::drop_routines_of_relations;
@@ -30,9 +31,13 @@ pub(super) fn drop_objects(
     parser: &mut Parser<'_>,
     script: &mut Script<'_>,
 ) -> Result<(), SqlError> {
+    let is_materialized = parser.accept("MATERIALIZED VIEW");
     let kind = ObjectKind::ALL
         .into_iter()
-        .find(|kind| parser.accept(kind.get_name()));
+        .find(|kind| match is_materialized {
+            true => *kind == ObjectKind::Table,
+            false => parser.accept(kind.get_name()),
+        });
     let kind = kind.ok_or_else(|| parser.create_error())?;
     parser.accept("CONCURRENTLY");
     let is_optional = parser.accept("IF EXISTS");
@@ -47,6 +52,9 @@ pub(super) fn drop_objects(
         return drop_indexes(script, &names, is_optional, cascades);
     }
     let mut objects = find_objects(script.schema, kind, &names, is_optional)?;
+    objects
+        .iter()
+        .try_for_each(|it| check_table_kind(it, is_materialized))?;
     // SQLite's procedure for rebuilding a table sets these PRAGMAs, and needs the dependents to stay.
     if kind == ObjectKind::Table && (cascades || script.is_pragma_enabled("foreign_keys")?) {
         if !cascades
@@ -59,7 +67,7 @@ pub(super) fn drop_objects(
         remove_references(script, &objects)?;
     }
     if kind != ObjectKind::Trigger
-        && (cascades || !script.is_pragma_enabled("legacy_alter_table")?)
+        && (cascades || is_materialized || !script.is_pragma_enabled("legacy_alter_table")?)
     {
         add_dependent_views(script.schema, &mut objects, cascades)?;
     }
@@ -129,6 +137,7 @@ pub(super) fn add_dependent_views(
     cascades: bool,
 ) -> Result<(), SqlError> {
     let mut index = 0;
+    add_materialized_parts(schema, relations, 0)?;
     while let Some(relation) = relations.get(index) {
         let mut views = list_dependents(schema, ObjectKind::View, relation)?;
         views.retain(|view| !relations.contains(view));
@@ -138,7 +147,9 @@ pub(super) fn add_dependent_views(
                 &view.to_string(),
             ));
         }
+        let start = relations.len();
         relations.extend(views);
+        add_materialized_parts(schema, relations, start)?;
         index += 1;
     }
     Ok(())
@@ -170,6 +181,9 @@ pub(super) fn truncate_tables(
     parser.expect_end()?;
     let checks_references = script.is_pragma_enabled("foreign_keys")?;
     let mut tables = find_objects(script.schema, ObjectKind::Table, &names, false)?;
+    tables
+        .iter()
+        .try_for_each(StoredObject::check_not_materialized)?;
     if cascades {
         ReferenceGraph::load_all(script)?.add_descendants(&mut tables);
     } else if checks_references

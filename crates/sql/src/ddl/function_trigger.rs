@@ -131,6 +131,7 @@ pub(super) fn create_trigger(
         function,
     } = parse_trigger(parser)?;
     let table = get_relation(script.schema, &table_name)?;
+    table.check_not_materialized("get a trigger from")?;
     let translate_condition = |source: &String| {
         compile_trigger_condition(
             source,

@@ -16,6 +16,7 @@ mod function_trigger;
 mod index;
 mod index_change;
 mod maintenance;
+mod materialized_view;
 mod migration;
 mod mistranslations;
 mod names;
@@ -60,9 +61,9 @@ pub(crate) use self::types::{create_value_relation, translate_domain_default};
 use crate::schema::Schema;
 use crate::schema::definition::Parser;
 
-pub(crate) const COMMANDS: [&str; 10] = [
-    "CREATE", "ALTER", "DROP", "TRUNCATE", "VACUUM", "ANALYZE", "REINDEX", "COMMENT", "GRANT",
-    "REVOKE",
+pub(crate) const COMMANDS: [&str; 11] = [
+    "REFRESH", "CREATE", "ALTER", "DROP", "TRUNCATE", "VACUUM", "ANALYZE", "REINDEX", "COMMENT",
+    "GRANT", "REVOKE",
 ];
 
 /// The script is valid until the schema changes.
@@ -123,6 +124,10 @@ fn build_script<'a>(parser: &mut Parser<'_>, schema: Schema<'a>) -> Result<Scrip
         "DROP" if function_trigger::is_at_trigger_with_table(parser) => {
             function_trigger::drop_trigger(parser, &mut script)
         }
+        "CREATE" if parser.accept("MATERIALIZED VIEW") => {
+            materialized_view::create_materialized_view(parser, &mut script)
+        }
+        "REFRESH" => materialized_view::refresh_materialized_view(parser, &mut script),
         "COMMENT" => comment::set_comment(parser, &mut script),
         command @ ("GRANT" | "REVOKE") => {
             privileges::change_privilege(parser, &mut script, command == "REVOKE")

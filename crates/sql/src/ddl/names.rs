@@ -178,6 +178,7 @@ pub(crate) fn find_object(
             .is_none_or(|namespace| namespace == object.namespace)
             && (object.kind == ObjectKind::Trigger) == (kind == ObjectKind::Trigger)
             && object.matches_name(&name.name)
+            && object.find_materialized_name().is_none()
     });
     match object {
         Some(object) if object.kind != kind => Err(create_kind_error(&object.name, kind)),

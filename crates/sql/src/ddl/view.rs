@@ -2,6 +2,7 @@
 
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::identifier::Identifier;
 use tenure_sql_core::lexer::Lexer;
 
 use super::dependencies::{list_dependents, list_own_triggers};
@@ -26,19 +27,28 @@ pub(super) fn create_view(
     is_temp: bool,
     is_replacement: bool,
 ) -> Result<(), SqlError> {
-    let (mut new_name, schema) = (NewName::parse(parser, is_temp)?, script.schema);
+    let new_name = NewName::parse(parser, is_temp)?;
     let column_names = parser.take_optional_names()?;
     parser.expect("AS")?;
-    let source = &script
-        .session_schema
-        .bind_names(parser.take_until(&[";"])?)?;
+    define_view(
+        script,
+        new_name,
+        &column_names,
+        parser.take_until(&[";"])?,
+        is_replacement,
+    )
+}
+
+pub(super) fn define_view(
+    script: &mut Script<'_>,
+    mut new_name: NewName,
+    column_names: &[Identifier],
+    source: &str,
+    is_replacement: bool,
+) -> Result<(), SqlError> {
+    let (schema, source) = (script.schema, &script.session_schema.bind_names(source)?);
     let translate_for = |namespace| {
-        translate_named_query(
-            source,
-            &column_names,
-            Some(namespace),
-            script.session_schema,
-        )
+        translate_named_query(source, column_names, Some(namespace), script.session_schema)
     };
     let mut query = translate_for(new_name.get_namespace())?;
     if query

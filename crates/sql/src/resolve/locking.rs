@@ -163,6 +163,9 @@ impl Resolver<'_> {
         let relation = self.sources[source].relation.clone();
         let is_stored = relation.namespace == Namespace::Main
             && matches!(origin, Origin::Relation { arguments, .. } if arguments.is_empty());
+        lock.map_or(Ok(()), |_| {
+            relation.check_not_materialized("have its rows locked by")
+        })?;
         let locks = Vec::from_iter(lock.map(|lock| (None, lock)));
         match (&mut *origin, &relation.kind) {
             (_, RelationKind::Table) if is_stored => self.add_table_keys(source, lock, row_keys),

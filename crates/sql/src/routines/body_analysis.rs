@@ -9,7 +9,7 @@ use super::RoutineDefinition;
 #[rustfmt::skip]
 const WRITE_WORDS: &[&str] = &[
     "INSERT", "UPDATE", "DELETE", "TRUNCATE", "CREATE", "ALTER", "DROP", "COMMENT", "GRANT", "REVOKE", "LOCK", "SHARE", "NOTIFY",
-    "EXECUTE", "CALL", "DO", "RAISE", "ASSERT", "nextval", "setval",
+    "EXECUTE", "CALL", "DO", "RAISE", "ASSERT", "REFRESH", "nextval", "setval",
 ];
 const READ_WORDS: &[&str] = &["FROM", "TABLE", "currval", "lastval"];
 #[rustfmt::skip]

@@ -9,6 +9,7 @@ pub mod definition;
 mod definition_changes;
 mod foreign_keys;
 mod load;
+pub(crate) mod materialized_views;
 mod named_schemas;
 mod outdated;
 pub(crate) mod privileges;
@@ -254,6 +255,11 @@ first.is_any(&["new", "old"]) || first.is_any(&["INTO", "SET"]) && second.kind =
 
 impl fmt::Display for StoredObject {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(name) =
+            (self.find_materialized_name()).or(self.is_materialized().then_some(&*self.name))
+        {
+            return write!(formatter, "materialized view \"{name}\"");
+        }
         let name = match self.kind {
             ObjectKind::Trigger => get_trigger_name(&self.name),
             _ => &self.name,

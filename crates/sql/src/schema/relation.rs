@@ -13,6 +13,7 @@ use super::definition::{
     ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, Rename,
     TableDefinition, has_case_call,
 };
+use super::materialized_views::Materialization;
 use super::{Namespace, StoredColumn, matches_name, split_stored_name};
 use crate::schema::definition::list_readable_names;
 
@@ -25,6 +26,8 @@ pub struct Relation {
     /// The name in the source of a trigger, if the relation was renamed since.
     pub source_name: Option<String>,
     pub kind: RelationKind,
+    /// Present for the table of a materialized view.
+    pub materialization: Option<Materialization>,
     pub is_legacy: bool,
     pub columns: Vec<Column>,
     /// The former `attnum` of each dropped column, in ascending order.
@@ -235,6 +238,7 @@ impl Relation {
             name: name.to_owned(),
             source_name: None,
             kind,
+            materialization: None,
             is_legacy: false,
             ignores_case: false,
             columns,
@@ -325,6 +329,7 @@ impl Relation {
             .any(|sql| has_case_call(sql));
         Self {
             has_case_call,
+            materialization: table.materialization,
             is_legacy: table.is_legacy,
             ignores_case: table.ignores_case,
             indexes: (indexes.clone().filter(|index| index.predicate.is_none()))

@@ -271,7 +271,7 @@ fn translate_command(
 pub fn is_definition(sql: &str) -> bool {
     !sql.starts_with(SYNTAX_CHECK_DIRECTIVE)
         && TokenCursor::new(sql).accept_any(&[
-            "CREATE", "ALTER", "DROP", "TRUNCATE", "COMMENT", "GRANT", "REVOKE",
+            "CREATE", "ALTER", "DROP", "TRUNCATE", "COMMENT", "GRANT", "REVOKE", "REFRESH",
         ])
 }
 

@@ -32,7 +32,7 @@ const EXCEPTIONS: &[(&str, &str)] = &[
     ("bound_source/mod.rs", "translate"),
     ("bound_source/stored_names.rs", "ddl"),
     ("catalog/bound_text.rs", "ddl"),
-    ("catalog/load.rs", "ddl"),
+    ("catalog/load/views.rs", "ddl"),
     ("ddl/drop.rs", "translate"),
     ("ddl/index_change.rs", "translate"),
     ("ddl/script.rs", "translate"),

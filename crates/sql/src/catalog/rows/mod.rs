@@ -62,6 +62,7 @@ pub(super) fn find_reader(table_name: &str) -> TableReader {
             Some(index) => routines::read_routine(&it.routines[index], name, environment),
             None => types::read_function(&FUNCTIONS[row.0], name),
         }),
+        "pg_rewrite" => define_reader(|it| list_all(&it.rule_oids), |it, row, name, _| relations::read_rule(it.rule_oids[row.0], name)),
         "pg_sequence" => define_reader(|it| list_all(&it.sequences), |it, row, name, _| relations::read_sequence(&it.sequences[row.0], name)),
         "pg_shdescription" => define_reader(|it| system::list_comments(it, true), |it, row, name, _| system::read_comment(&it.comments[row.0], name)),
         "pg_tablespace" => define_reader(|_| list_all(&TABLESPACES), |_, row, name, _| system::read_named_object(TABLESPACES[row.0], name)),

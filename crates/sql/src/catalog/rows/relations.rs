@@ -11,6 +11,7 @@ use crate::catalog::builtins::{
 use crate::catalog::definitions::encode_node_tree;
 use crate::catalog::objects::{Catalog, ConstraintBody, RelationEntry, SequenceEntry};
 use crate::schema::definition::{Identity, KEY_COLLATION_OPTION, UNTYPED_COLUMN_OPTION};
+use crate::schema::materialized_views::Materialization;
 use crate::schema::stored_catalog::{FIRST_USER_OID, ROW_TYPE_OFFSET};
 
 pub(super) fn read_class<'a>(
@@ -24,11 +25,11 @@ pub(super) fn read_class<'a>(
         "relname" => relation.name.as_str().into(),
         "relnamespace" => relation.schema_oid.into(),
         "relkind" => relation.kind.into(),
-        "reltype" if is_user_relation && matches!(relation.kind, "r" | "v" | "c") => {
+        "reltype" if is_user_relation && matches!(relation.kind, "r" | "v" | "m" | "c") => {
             (relation.oid + ROW_TYPE_OFFSET).into()
         }
         "relowner" => OWNER_OID.into(),
-        "relam" if relation.kind == "r" => HEAP_OID.into(),
+        "relam" if matches!(relation.kind, "r" | "m") => HEAP_OID.into(),
         "relam" => find_access_method(
             catalog
                 .indexes
@@ -55,10 +56,10 @@ pub(super) fn read_class<'a>(
         .into(),
         "relnatts" => relation.columns.len().into(),
         "relchecks" if relation.kind == "r" => relation.check_count.into(),
-        "relhasrules" => (relation.kind == "v").into(),
+        "relhasrules" => matches!(relation.kind, "v" | "m").into(),
         "relhastriggers" => relation.has_triggers.into(),
-        "relispopulated" => true.into(),
-        "relreplident" => if is_user_relation && relation.kind == "r" {
+        "relispopulated" => (relation.materialization != Some(Materialization::Unpopulated)).into(),
+        "relreplident" => if is_user_relation && matches!(relation.kind, "r" | "m") {
             "d"
         } else {
             "n"
@@ -138,6 +139,17 @@ pub(super) fn read_sequence(sequence: &SequenceEntry, name: &str) -> Option<Valu
         "seqmin" => (*sequence.range.start()).into(),
         "seqcache" => sequence.cache_size.into(),
         "seqcycle" => sequence.cycles.into(),
+        _ => return None,
+    })
+}
+
+pub(super) fn read_rule(view_oid: u32, name: &str) -> Option<Value<'static>> {
+    Some(match name {
+        "oid" | "ev_class" => view_oid.into(),
+        "rulename" => "_RETURN".into(),
+        "ev_type" => "1".into(),
+        "ev_enabled" => "O".into(),
+        "is_instead" => true.into(),
         _ => return None,
     })
 }

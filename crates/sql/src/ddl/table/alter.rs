@@ -16,6 +16,7 @@ use super::retype::TypeChange;
 use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::drop::accept_cascade;
 use crate::ddl::function_trigger::try_change_firing_modes;
+use crate::ddl::materialized_view::check_table_kind;
 use crate::ddl::names::{find_object, skip_owner};
 use crate::ddl::script::Script;
 use crate::ddl::sequence::rename_sequence;
@@ -104,10 +105,16 @@ pub(in crate::ddl) fn alter_table(
     parser: &mut Parser<'_>,
     script: &mut Script<'_>,
 ) -> Result<(), SqlError> {
-    parser.expect("TABLE")?;
+    let is_materialized = parser.take_phrase(&["TABLE", "MATERIALIZED VIEW"])? != "TABLE";
     let is_optional = parser.accept("IF EXISTS");
     parser.accept("ONLY");
     let name = parser.take_qualified_name()?;
+    if is_materialized
+        && !parser.is_syntax_check
+        && let Some(table) = find_object(script.schema, ObjectKind::Table, &name, is_optional)?
+    {
+        check_table_kind(&table, true)?;
+    }
     if try_change_firing_modes(parser, script, &name, is_optional)? {
         return Ok(());
     }
@@ -153,6 +160,9 @@ pub(in crate::ddl) fn alter_table(
         }
         TableChange::Actions(actions) => actions,
     };
+    if !actions.iter().all(|it| matches!(it, Action::Tune(_))) {
+        table.check_not_materialized()?;
+    }
     script.is_removal = actions.iter().all(|it| matches!(it, Action::Drop { .. }));
     script.keeps_bindings = actions.iter().all(|action| {
         matches!(

@@ -16,16 +16,18 @@ use crate::ddl::types::check_row_type_name;
 use crate::parse::parse_query;
 use crate::schema::RelationKind;
 use crate::schema::definition::{ColumnDefinition, Parser, TableDefinition, TypeName, join_items};
+use crate::schema::materialized_views::Materialization;
 
 enum TableBody {
     Columns(TableDefinition),
     Query(TableQuery),
 }
 
-struct TableQuery {
-    column_names: Vec<Identifier>,
-    sql: String,
-    has_data: bool,
+pub(in crate::ddl) struct TableQuery {
+    pub column_names: Vec<Identifier>,
+    pub sql: String,
+    pub has_data: bool,
+    pub materialization: Option<Materialization>,
 }
 
 pub(in crate::ddl) fn create_table(
@@ -85,7 +87,7 @@ fn take_body(parser: &mut Parser<'_>, name: &Identifier) -> Result<TableBody, Sq
     Ok(TableBody::Columns(table))
 }
 
-fn take_query(
+pub(in crate::ddl) fn take_query(
     parser: &mut Parser<'_>,
     column_names: Vec<Identifier>,
 ) -> Result<TableQuery, SqlError> {
@@ -104,10 +106,11 @@ fn take_query(
         column_names,
         sql: source.sql,
         has_data,
+        materialization: None,
     })
 }
 
-fn create_table_from_query(
+pub(in crate::ddl) fn create_table_from_query(
     script: &mut Script<'_>,
     new_name: NewName,
     source: &TableQuery,
@@ -121,6 +124,7 @@ fn create_table_from_query(
     )?;
     let mut table = TableDefinition {
         is_unlogged,
+        materialization: source.materialization,
         ..TableDefinition::new(new_name.name.clone())
     };
     let aliases = Vec::from_iter((0..query.columns.len()).map(|index| format!("value{index}")));

@@ -115,7 +115,9 @@ impl TableEditor<'_, '_> {
                 &key.parent,
             )
             .with_hint("Create the referenced table first, or set PRAGMA foreign_keys = OFF.")),
-            Some(parent) if parent.kind != RelationKind::Table => {
+            Some(parent)
+                if parent.kind != RelationKind::Table || parent.materialization.is_some() =>
+            {
                 Err(create_kind_error(&parent.name, ObjectKind::Table))
             }
             Some(parent) if parent.namespace != child.namespace => {

@@ -31,7 +31,9 @@ use tenure_sql_core::identifier::LookupName;
 use tenure_sql_core::sequence_calls::iter_counter_names;
 
 pub(super) use self::alter::alter_table;
-pub(super) use self::create::{create_table, create_virtual_table};
+pub(super) use self::create::{
+    create_table, create_table_from_query, create_virtual_table, take_query,
+};
 pub(super) use self::dependent_queries::add_null_orders;
 use super::extension::check_extension_types;
 use super::names::{

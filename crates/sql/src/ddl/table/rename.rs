@@ -10,6 +10,7 @@ use super::column_operands::replace_operand;
 use crate::bound_source::{BoundSource, RelationRename};
 use crate::compile::compile_stored_query;
 use crate::ddl::dependencies::list_dependents;
+use crate::ddl::materialized_view::rename_materialized_query;
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::routine::check_standard_bodies;
 use crate::ddl::script::Script;
@@ -64,6 +65,7 @@ pub(super) fn rename_table(
         replace_conflicting_aliases(script, table, &new_name.name)?;
     }
     script.add_statement(statement)?;
+    rename_materialized_query(script, table, &new_name.name)?;
     script.rename_member(table, EntryKind::Relation, "", &new_name.name);
     let Some(relation) = script
         .schema

@@ -64,6 +64,7 @@ pub(super) fn create_trigger(
         ));
     }
     let table = get_relation(script.schema, &table_name)?;
+    table.check_not_materialized("get a trigger from")?;
     if table.namespace == Namespace::Temp {
         new_name.move_to_temp()?;
     }

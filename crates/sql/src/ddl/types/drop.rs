@@ -173,6 +173,9 @@ pub(in crate::ddl) fn drop_with_dependents(
     queries
         .iter()
         .try_for_each(|object| drop_object(script, object))?;
+    tables.retain(|table| {
+        !(queries.iter()).any(|it| it.is_materialized() && it.name == table.name.text)
+    });
     for table in tables {
         let mut editor = TableEditor::open_by_name(script, &table)?;
         editor.drop_parts(|text| dependents.has_type(text))?;

@@ -11,6 +11,7 @@ use tenure_sql_core::identifier::Identifier;
 use super::{ColumnDomain, Identity, IndexOptions, KeyKind, Rename, Sequence};
 use crate::routines::{FunctionTrigger, StoredRoutine};
 use crate::schema::UsedColumn;
+use crate::schema::materialized_views::Materialization;
 
 pub const MARKER_PREFIX: &str = "/*tenure ";
 
@@ -78,6 +79,9 @@ pub struct Marker {
     /// After a table's name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unlogged: bool,
+    /// After a table's name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub materialization: Option<Materialization>,
     /// Before a table's first column: see [`super::TableDefinition::dropped_numbers`].
     #[serde(rename = "dropped", default, skip_serializing_if = "Vec::is_empty")]
     pub dropped_numbers: Vec<usize>,

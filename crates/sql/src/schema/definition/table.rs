@@ -12,6 +12,7 @@ use super::{
     ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, IndexDefinition, Key,
     KeyKind, Marker, Parser, generate_names, join_items, join_names, list_operand_indexes,
 };
+use crate::schema::materialized_views::Materialization;
 
 /// Starts the name of a generated copy of a check.
 pub const RECHECK_PREFIX: &str = "tenure_recheck ";
@@ -31,6 +32,8 @@ pub struct TableDefinition {
     pub is_strict: bool,
     /// Only the catalog shows it.
     pub is_unlogged: bool,
+    /// Present if it has the rows of a materialized view.
+    pub materialization: Option<Materialization>,
     /// The column that SQLite is about to drop, which no generated check may name.
     pub dropped_column: Option<String>,
     /// The former `attnum` of each dropped column, in ascending order. Drivers cache a column's name by its number.
@@ -53,6 +56,7 @@ impl TableDefinition {
             has_rowid: true,
             is_strict: false,
             is_unlogged: false,
+            materialization: None,
             dropped_column: None,
             dropped_numbers: Vec::new(),
         }
@@ -68,6 +72,7 @@ impl TableDefinition {
         let mut table = Self::new(parser.take_name()?);
         let marker = parser.peek_marker();
         table.is_legacy = marker.is_none();
+        table.materialization = marker.as_ref().and_then(|it| it.materialization);
         table.is_unlogged = marker.as_ref().is_some_and(|it| it.is_unlogged);
         table.ignores_case = marker.is_none_or(|marker| marker.ignores_case);
         let mut body = parser.clone();
@@ -261,6 +266,7 @@ impl TableDefinition {
         let marker = Marker {
             ignores_case: self.ignores_case,
             is_unlogged: self.is_unlogged,
+            materialization: self.materialization,
             ..Marker::default()
         };
         let marker = (!self.is_legacy).then(|| format!("{marker} "));

@@ -99,7 +99,11 @@ impl ParsedObject {
     /// Returns `None` for an object that the catalog omits.
     pub fn parse(object: &StoredObject) -> Option<Self> {
         Some(match object.kind {
-            _ if object.name.starts_with("sqlite_") => return None,
+            _ if object.name.starts_with("sqlite_")
+                || object.find_materialized_name().is_some() =>
+            {
+                return None;
+            }
             ObjectKind::Table => (TableDefinition::parse_stored(&object.sql).ok().flatten())
                 .map_or(Self::OtherRelation, Self::Table),
             ObjectKind::View => match object.find_marker().and_then(|marker| marker.placeholder) {
