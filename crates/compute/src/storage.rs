@@ -84,18 +84,8 @@ impl WriterStorage {
         })
     }
 
-    /// A failed call is not repeated, since a later writer can learn the same again.
     pub fn send_new_hints(&self) {
-        let Some(hints) = self.writer.get_engine().and_then(|it| it.take_new_hints()) else {
-            return;
-        };
-        for peer in self.writer.get_page_servers() {
-            let (context, source) = (Rc::clone(&self.context), self.writer.get_log_source());
-            let request = PageServerRequest::SetWriterHints(source, hints.clone());
-            spawn_local(async move {
-                drop((context.pages.call(&peer, &request, PROGRESS_POLL_TIMEOUT)).await)
-            });
-        }
+        send_new_hints(&self.writer, &self.context);
     }
 
     pub fn needs_progress(&self) -> bool {
@@ -153,6 +143,20 @@ impl WriterStorage {
 
     fn has_log_capacity(&self) -> bool {
         self.writer.get_machine().get_uncommitted_size() < MAX_UNCOMMITTED_SIZE
+    }
+}
+
+/// A failed call is not repeated, since a later writer can learn the same again.
+fn send_new_hints(writer: &WriterHandle, context: &Rc<ShardContext>) {
+    let Some(hints) = writer.get_engine().and_then(|it| it.take_new_hints()) else {
+        return;
+    };
+    for peer in writer.get_page_servers() {
+        let (context, source) = (Rc::clone(context), writer.get_log_source());
+        let request = PageServerRequest::SetWriterHints(source, hints.clone());
+        spawn_local(async move {
+            drop((context.pages.call(&peer, &request, PROGRESS_POLL_TIMEOUT)).await)
+        });
     }
 }
 
@@ -217,6 +221,16 @@ impl Storage for WriterStorage {
                 && let Err(error) = engine.migrate(migration.clone(), may_commit).await
             {
                 tracing::info!(database = %writer.database, ?migration, %error, "cannot migrate an earlier release's data");
+            }
+        });
+    }
+
+    fn request_statistics(&self) {
+        let (writer, context) = (Rc::clone(&self.writer), Rc::clone(&self.context));
+        spawn_local(async move {
+            if let Some(engine) = writer.get_engine() {
+                engine.refresh_statistics().await;
+                send_new_hints(&writer, &context);
             }
         });
     }

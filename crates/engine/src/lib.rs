@@ -24,6 +24,7 @@
 //! - `sqlite` wraps the C interface. Only it uses `unsafe`.
 //! - `foreign_keys` orders the actions and checks of foreign keys.
 //! - `task` and `row_state` are what SQLite's callbacks can reach of a running request.
+//! - `statistics` samples tables, and estimates numbers of rows for SQLite's planner.
 //!
 //! Below them, [`tenure_pages`] is the file that SQLite sees, and [`tenure_runtime`] lets a call into SQLite wait.
 
@@ -44,6 +45,7 @@ mod sequences;
 mod sqlite;
 mod state;
 mod statement;
+mod statistics;
 mod task;
 mod transaction;
 mod workers;

@@ -91,6 +91,9 @@ pub trait Storage: 'static {
     /// Asks the host to run `Database::migrate` in a task. It must not call the engine.
     fn request_migration(&self, _migration: Migration) {}
 
+    /// Asks the host to run `Database::refresh_statistics` in a task.
+    fn request_statistics(&self) {}
+
     /// Follows the commits of `sessions`, in that order, by the records after `base_lsn`. It is called for the batches
     /// of the commit queue, which any request may publish, so that a test can find their serial order.
     fn record_queued_commits(&self, _base_lsn: Lsn, _sessions: &[SessionId]) {}

@@ -25,7 +25,8 @@ pub struct PageImage {
     pub data: Bytes,
 }
 
-pub const MAX_WRITER_HINTS_SIZE: usize = 4096;
+/// A page server of cluster version 6 takes only 4 KiB.
+pub const MAX_WRITER_HINTS_SIZE: usize = 128 << 10;
 
 /// All that a writer needs to start at `lsn`: the database's size, and the pages that its first
 /// queries are likely to read.

@@ -31,9 +31,9 @@ mod violations;
 
 pub use catalog::load_catalog;
 pub use ddl::{
-    IndexAction, IndexChange, MigrationCursor, MigrationOutcome, assigns_oids, changes_table,
-    find_index_change, has_generated_call, is_catalog_update, is_migration_step, is_schema_edit,
-    render_schema_version_change, run_migration_step,
+    ANALYZE_FUNCTION, IndexAction, IndexChange, MigrationCursor, MigrationOutcome, assigns_oids,
+    changes_table, find_index_change, has_generated_call, is_catalog_update, is_migration_step,
+    is_schema_edit, render_schema_version_change, run_migration_step,
 };
 pub use insert::{
     INITIAL_ROWID_FUNCTION, IS_UPDATED_FUNCTION, MARK_UPDATE_FUNCTION, format_with_initial_rowid,
@@ -52,5 +52,5 @@ pub use row_source::{
 pub use schema::stored_catalog::{OidHighWaterMark, TempOidCounter, TempRelation};
 pub use template::{Literals, Template};
 pub use tenure_sql_core::*;
-pub use translate::{ParameterSource, Translation, is_definition, translate};
+pub use translate::{ParameterSource, PlanEstimates, Translation, is_definition, translate};
 pub use violations::describe_violation;

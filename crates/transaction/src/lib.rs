@@ -44,7 +44,7 @@ pub use merge::{Direction, MergingCursor, Position, StoredCursor};
 pub use read_index::Read;
 pub use read_log::ReadLog;
 pub use read_set::ReadSet;
-pub use record::{KeyValue, RecordFields};
+pub use record::{KeyValue, RecordFields, take_varint};
 pub use removals::{Removal, RemovalHistory, RemovedRow, RowLocation};
 pub use row_filter::{FieldCondition, FieldSet, RowFilter};
 pub use row_write::RowWrite;

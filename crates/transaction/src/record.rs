@@ -68,7 +68,7 @@ fn decode_integer(bytes: &[u8]) -> i64 {
     (bytes.iter()).fold(sign_extension, |value, byte| value << 8 | i64::from(*byte))
 }
 
-fn take_varint(input: &mut &[u8]) -> Option<u64> {
+pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
     for _ in 0..8 {
         let byte = *input.split_off_first()?;

@@ -54,6 +54,7 @@ pub struct EngineSource {
     is_round_complete: bool,
     temp_objects: TempExporter,
     sent_scan_result_count: usize,
+    sent_statistics_generation: Option<u64>,
 }
 
 impl EngineSource {
@@ -74,6 +75,7 @@ impl EngineSource {
             remaining_stages: STAGES,
             is_round_complete: false,
             sent_scan_result_count: 0,
+            sent_statistics_generation: None,
         }
     }
 
@@ -122,6 +124,13 @@ impl EngineSource {
         let results = self.engine.list_scan_results(self.sent_scan_result_count);
         self.sent_scan_result_count += results.len();
         (!results.is_empty()).then_some(StatePart::ScanResults(results))
+    }
+
+    fn take_statistics(&mut self) -> Option<StatePart> {
+        (self
+            .engine
+            .export_statistics(&mut self.sent_statistics_generation))
+        .map(StatePart::Statistics)
     }
 
     fn take_transactions(&mut self) -> Option<StatePart> {
@@ -189,6 +198,7 @@ impl FeedSource for EngineSource {
 
     fn take_part(&mut self, now: Timestamp) -> Option<StatePart> {
         self.take_scan_results()
+            .or_else(|| self.take_statistics())
             .or_else(|| self.take_initial_part(now))
             .or_else(|| self.take_changes())
     }

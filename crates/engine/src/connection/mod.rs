@@ -20,6 +20,7 @@ mod table_scans;
 mod temp;
 mod templates;
 mod translation;
+mod variants;
 mod warming;
 
 use std::rc::{Rc, Weak};
@@ -281,6 +282,7 @@ impl Connection {
                 connection,
                 translation.clone().into(),
                 Some(sql),
+                &|_| None,
             )?);
             (connection.plans).insert(sql.as_bytes(), types, &SearchPath::DEFAULT, plan.clone());
             Ok(plan)

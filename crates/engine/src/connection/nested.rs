@@ -132,6 +132,7 @@ impl Connection {
             let copy = self.compile_translation(copies[0].translation.clone())?;
             copies.push(copy.into());
         }
+        self.update_nested_plan(&mut copies[index])?;
         Ok(copies[index].clone())
     }
 

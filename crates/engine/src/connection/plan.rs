@@ -21,10 +21,12 @@ use tenure_sql::{
 };
 use tenure_transaction::TreeId;
 
+use super::variants::Variant;
 use super::{Connection, DispatchPlan, PlanDescriptor};
 use crate::sqlite::{
     Effects, ProgramUse, SCHEMA_TREE, STATISTICS_PREFIX, Statement, TableUse, VIEW_AND_TRIGGER_TREE,
 };
+use crate::statistics::{EstimateSource, Estimator, Parameters, PlanBasis};
 use crate::task::{Placement, with_current_task};
 
 /// A statement that is described without parameter types takes two entries.
@@ -72,6 +74,9 @@ pub struct Plan {
     pub statement_hash: u64,
     shared_translation: OnceCell<Arc<Translation>>,
     pub(super) dispatch_plan: OnceCell<Option<Rc<DispatchPlan>>>,
+    /// `None` if its plan depends on no estimate.
+    pub(super) basis: Option<Box<PlanBasis>>,
+    pub(super) variants: RefCell<Vec<Variant>>,
     pub(super) is_running: Cell<bool>,
     pub(super) rows_before_error: Cell<RowSet>,
 }
@@ -83,7 +88,7 @@ impl Plan {
         translation: Rc<Translation>,
         sql: Option<&str>,
     ) -> Result<Self, SqlError> {
-        let plan = Self::compile_unchecked(connection, translation, sql)?;
+        let plan = Self::compile_unchecked(connection, translation, sql, &|_| None)?;
         connection.check_not_importing(&plan)?;
         let schema = Schema::new(connection, &connection.relations.schema);
         (plan.table_use.nested_names.iter())
@@ -108,23 +113,38 @@ impl Plan {
         Ok(plan)
     }
 
-    /// Does not check for views and triggers that an earlier release has stored.
+    /// Does not check for views and triggers that an earlier release has stored. The planner assumes the values of `parameters`.
     pub(super) fn compile_unchecked(
         connection: &Connection,
         translation: Rc<Translation>,
         sql: Option<&str>,
+        parameters: Parameters<'_>,
     ) -> Result<Self, SqlError> {
         let handle = &connection.handle;
+        let context = with_current_task(|task| task.context.clone());
+        let estimator = Estimator::new(match (&translation.estimates, &context) {
+            (None, Some(context)) => EstimateSource::Statistics(&context.statistics, parameters),
+            (estimates, _) => EstimateSource::Recorded(estimates.clone().unwrap_or_default()),
+        });
         let has_volatile_call =
             (translation.nested_use.as_ref()).is_some_and(|it| it.has_volatile_call);
+        let prepare_statement = |sql: &str| {
+            handle.with_estimator(&estimator, || {
+                handle.prepare_client_statement(sql, has_volatile_call)
+            })
+        };
         let (mut statement, mut effects) = match sql {
-            Some(sql) => handle.prepare_client_statement(sql, has_volatile_call)?,
+            Some(sql) => prepare_statement(sql)?,
             None => Default::default(),
         };
         if effects.reads_rowid
             && let Some(sql) = sql.and_then(format_with_initial_rowid)
         {
-            (statement, _) = handle.prepare_client_statement(&sql, has_volatile_call)?;
+            (statement, _) = prepare_statement(&sql)?;
+        }
+        let basis = estimator.finish().map(Box::new);
+        if let Some((statement, basis)) = statement.as_mut().zip(basis.as_ref()) {
+            statement.keep_estimates(basis.estimates.clone());
         }
         let mut program_use =
             (statement.as_ref()).map_or_else(ProgramUse::default, Statement::find_program_use);
@@ -197,6 +217,8 @@ impl Plan {
             statement_hash: FxBuildHasher.hash_one(sql),
             shared_translation: OnceCell::new(),
             dispatch_plan: OnceCell::new(),
+            basis,
+            variants: RefCell::default(),
             is_running: Cell::new(false),
             rows_before_error: Cell::default(),
         })
@@ -220,8 +242,10 @@ impl Plan {
             && !self.may_have_nested_write()
     }
 
+    /// The result compiles to the same plan on any connection with the same schema.
     pub fn share_translation(&self) -> Arc<Translation> {
-        let copy_translation = || Arc::new(Translation::clone(&self.translation));
+        let estimates = || Some(self.get_estimates().cloned().unwrap_or_default());
+        let copy_translation = || Arc::new(self.copy_translation(estimates()));
         self.shared_translation
             .get_or_init(copy_translation)
             .clone()
@@ -314,6 +338,7 @@ impl Plan {
             && !self.effects.changes_schema
             && !self.translation.is_definition
             && !self.is_running.get()
+            && !self.is_outdated()
     }
 }
 

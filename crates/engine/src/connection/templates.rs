@@ -72,7 +72,7 @@ impl Connection {
     ) -> Option<Rc<Plan>> {
         let state = match self.templates.get_state(template, &self.search_path) {
             Some(TemplateState::Refused) => return None,
-            Some(TemplateState::Compiled(plan)) if !plan.is_running.get() => {
+            Some(TemplateState::Compiled(plan)) if plan.is_reusable() => {
                 return self.templates.get(template, &self.search_path);
             }
             None if !template.has_condition => TemplateState::SeenOnce,

@@ -59,9 +59,10 @@ async fn restart_query(
     } = &execution;
     (scope.open_portal_connection(&query.snapshot, query.definition.is_private, own_connection))
         .await?;
-    // A plan changes only with the cluster version, which may have risen since the query started.
+    // With the same estimates, a plan changes only with the cluster version, which may have risen since the query started.
     let is_unchecked =
         query.definition.produced_row_count > 0 && query.definition.row_checksum.is_none();
+    query.definition.inputs.estimates.has_no_statistics |= is_unchecked;
     let VersionRange { oldest, newest } = VersionRange::SUPPORTED;
     let versions = match is_unchecked {
         true => vec![Some(UNCHECKED_VERSION)],
@@ -95,6 +96,15 @@ async fn restart_query(
             continue;
         }
         let plan = result?;
+        let estimates = query.definition.inputs.estimates.query.clone();
+        let plan = match plan.get_estimates() {
+            Some(_) => {
+                let repeat_plan =
+                    |it: &mut Connection| it.repeat_plan(&plan, estimates.unwrap_or_default());
+                Box::pin(connection.run(task, repeat_plan)).await?
+            }
+            None => plan,
+        };
         plan.check_execution(&execution)?;
         if is_unchecked && may_read_ctid(&plan, sql) {
             break;

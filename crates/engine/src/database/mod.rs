@@ -3,12 +3,12 @@
 mod deallocation;
 mod long_statements;
 mod prefetch;
+mod statistics;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tenure_pages::{PageCache, PageStore, Storage};
 use tenure_protocol::notification::NotificationRead;
 use tenure_protocol::outcome::RecordOrigin;
@@ -22,7 +22,6 @@ pub use self::deallocation::ReleasedMemory;
 pub use self::prefetch::Prefetch;
 use crate::ddl::migration::Migrator;
 use crate::handoff::transfer::StagedTransactions;
-use crate::locks::Predictions;
 use crate::request::{DirectBatch, QueuedBatch, WorkerBatch, execute_batch, execute_request};
 use crate::state::{DatabaseState, SessionSlot};
 use crate::statement::high_water_marks::log_exact_marks;
@@ -92,8 +91,7 @@ impl Database {
             staged_transactions: Rc::default(),
             migrator: Rc::default(),
         };
-        (database.shared.get_locks().predictions)
-            .replace(Predictions::from_hints(&image.writer_hints));
+        database.install_hints(&image.writer_hints);
         // The transaction of a late read can bring an older snapshot.
         (database.shared.get_locks().commits.borrow_mut()).remove_before(image.lsn);
         database.install_pages(image.pages)?;
@@ -312,15 +310,6 @@ impl Database {
     /// A wait for the write lock does not count.
     pub fn is_waiting_for_lock(&self, session: SessionId) -> bool {
         self.shared.get_locks().is_waiting(session)
-    }
-
-    /// Returns the [`StartupImage::writer_hints`] for a later writer, if they have changed.
-    pub fn take_new_hints(&self) -> Option<Bytes> {
-        self.shared
-            .get_locks()
-            .predictions
-            .borrow_mut()
-            .take_new_hints()
     }
 
     /// Returns whether a writer that starts after a stop would leave a gap in a sequence. It is false once

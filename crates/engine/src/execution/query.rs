@@ -186,6 +186,9 @@ impl Attempt<'_> {
         let environment = &scope.context.task.environment;
         let mut inputs = environment.inputs.take();
         (inputs.clause_state.iter_mut()).for_each(|it| it.settle_rows());
+        if let Some(estimates) = self.plan.get_estimates() {
+            inputs.estimates.query = Some(estimates.clone());
+        }
         let definition = QueryDefinition {
             execution: self.execution.clone(),
             state: environment.state.get(),

@@ -5,7 +5,6 @@
 
 use std::hash::Hasher;
 
-use bytes::Bytes;
 use hashlink::LinkedHashMap;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHasher};
 use serde::{Deserialize, Serialize};
@@ -23,7 +22,7 @@ const PENALTY_PER_CONFLICT: u32 = 100;
 const MAX_PENALTY: u32 = 100_000;
 /// Hints of another version are ignored. Raise it when their encoding or a fingerprint's meaning changes.
 const HINTS_VERSION: u8 = 1;
-/// These keep the hints within [`MAX_WRITER_HINTS_SIZE`](tenure_protocol::page::MAX_WRITER_HINTS_SIZE).
+/// These keep the hints within 4 KiB, the limit of a page server in cluster version 6.
 const MAX_STORED_SCORE_COUNT: usize = 320;
 const MAX_STORED_PENALTY_COUNT: usize = 32;
 
@@ -75,26 +74,33 @@ pub struct Predictions {
     penalties: Counters,
     session_roles: FxHashMap<SessionId, SessionRole>,
     /// A counter has changed by more than the usual fluctuation since the last hints were taken.
-    has_new_hints: bool,
+    pub has_new_hints: bool,
 }
 
 impl Predictions {
-    pub fn from_hints(hints: &[u8]) -> Self {
-        match postcard::from_bytes_exact(hints) {
-            Ok(Hints {
-                version: HINTS_VERSION,
-                read_scores,
-                penalties,
-            }) => Self {
-                read_scores,
-                penalties,
-                ..Self::default()
-            },
-            _ => Self::default(),
+    /// Also returns the bytes that follow those of [`Self::encode_hints`].
+    pub fn from_hints(hints: &[u8]) -> (Self, &[u8]) {
+        match postcard::take_from_bytes(hints) {
+            Ok((
+                Hints {
+                    version: HINTS_VERSION,
+                    read_scores,
+                    penalties,
+                },
+                rest,
+            )) => (
+                Self {
+                    read_scores,
+                    penalties,
+                    ..Self::default()
+                },
+                rest,
+            ),
+            _ => Default::default(),
         }
     }
 
-    pub fn take_new_hints(&mut self) -> Option<Bytes> {
+    pub fn encode_hints(&self) -> Vec<u8> {
         let copy_newest = |counters: &Counters, max_count| {
             let newest = counters
                 .iter()
@@ -103,14 +109,12 @@ impl Predictions {
                 .map(|(statement, count)| (*statement, *count))
                 .collect()
         };
-        std::mem::take(&mut self.has_new_hints).then(|| {
-            let hints = postcard::to_vec(&Hints {
-                version: HINTS_VERSION,
-                read_scores: copy_newest(&self.read_scores, MAX_STORED_SCORE_COUNT),
-                penalties: copy_newest(&self.penalties, MAX_STORED_PENALTY_COUNT),
-            });
-            hints.expect("hints have a postcard encoding").into()
-        })
+        let hints = postcard::to_vec(&Hints {
+            version: HINTS_VERSION,
+            read_scores: copy_newest(&self.read_scores, MAX_STORED_SCORE_COUNT),
+            penalties: copy_newest(&self.penalties, MAX_STORED_PENALTY_COUNT),
+        });
+        hints.expect("hints have a postcard encoding")
     }
 
     pub fn predicts_write(&self, read: Fingerprint, is_lookup: bool, session: SessionId) -> bool {
@@ -188,8 +192,6 @@ fn update_counter(
 
 #[cfg(test)]
 mod tests {
-    use tenure_protocol::page::MAX_WRITER_HINTS_SIZE;
-
     use super::*;
 
     #[test]
@@ -199,19 +201,19 @@ mod tests {
             predictions.record_read(statement, true, true);
             predictions.penalties.insert(statement, MAX_PENALTY);
         }
-        let (hints, newest) = (predictions.take_new_hints().unwrap(), Fingerprint(u64::MAX));
-        assert!(hints.len() <= MAX_WRITER_HINTS_SIZE);
-        let restored = Predictions::from_hints(&hints);
+        let (hints, newest) = (predictions.encode_hints(), Fingerprint(u64::MAX));
+        assert!(hints.len() <= 4096);
+        let (restored, _) = Predictions::from_hints(&hints);
         assert_eq!(
             restored.read_scores[&newest],
             INITIAL_SCORE + SCORE_PER_WRITE
         );
         assert_eq!(restored.penalties[&newest], MAX_PENALTY);
         predictions.record_read(newest, true, false);
-        assert_eq!(predictions.take_new_hints(), None);
         for invalid_hints in [&[][..], &hints[..100], &[&[2], &hints[1..]].concat()] {
             assert!(
                 Predictions::from_hints(invalid_hints)
+                    .0
                     .read_scores
                     .is_empty()
             );

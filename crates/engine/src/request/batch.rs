@@ -201,12 +201,7 @@ pub fn find_batchable_plan(
     state: &SessionState,
     execution: &Execution,
 ) -> Option<Rc<Plan>> {
-    let plan = connection.find_cached_plan(
-        state,
-        &execution.sql,
-        &execution.parameter_types,
-        &execution.settings,
-    )?;
+    let plan = connection.find_execution_plan(state, execution)?;
     let exclusion_count = &plan.batch_exclusion_count;
     let is_excluded = exclusion_count.replace(exclusion_count.get().saturating_sub(1)) > 0;
     let is_permitted = plan.is_read_only || !state.is_login_read_only;

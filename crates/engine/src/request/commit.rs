@@ -388,6 +388,7 @@ async fn commit_pages(
         let head = shared.store.get_head();
         trees.extend((head.schema_lsn != base.schema_lsn).then_some(SCHEMA_TREE));
         shared.record_commit(context.session, base, (changes, reads), removed_rows);
+        trees.iter().for_each(|it| shared.request_tree_sample(*it));
         let mut commits = context.get_locks().commits.borrow_mut();
         if page_changes.has_rewritten_database {
             commits.remove_before(head.content_lsn);

@@ -44,12 +44,7 @@ fn find_plans(
     let (mut plans, mut indexes) = (Vec::new(), Vec::new());
     for (session, request) in requests {
         let execution = find_execution(shared, *session, request)?;
-        let plan = connection.find_cached_plan(
-            &request.state,
-            &execution.sql,
-            &execution.parameter_types,
-            &execution.settings,
-        )?;
+        let plan = connection.find_execution_plan(&request.state, execution)?;
         let index = (plans.iter().position(|it| Rc::ptr_eq(it, &plan))).unwrap_or(plans.len());
         if index == MAX_PLAN_COUNT
             || !plan.can_run_on_worker()

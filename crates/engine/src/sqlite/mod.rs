@@ -8,6 +8,7 @@ mod authorizer;
 mod changed_rows_hook;
 mod discarded_journal;
 mod environment;
+mod estimates;
 mod functions;
 mod handle;
 mod imported;

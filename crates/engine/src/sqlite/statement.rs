@@ -8,12 +8,12 @@ use std::slice;
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::coroutine::report_failure;
-use tenure_sql::Value;
-use tenure_sql::describe_violation;
+use tenure_sql::{PlanEstimates, Value, describe_violation};
 use tenure_transaction::TreeId;
 
 use super::routine_hook::collect_trees;
 use super::{Handle, StatementSnapshot, SystemEnvironment};
+use crate::statistics::{EstimateSource, Estimator};
 use crate::task::with_current_task;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +65,10 @@ unsafe extern "C" {
         trees: *mut std::ffi::c_void,
     ) -> bool;
     fn tenure_set_statement_snapshot(statement: *mut ffi::sqlite3_stmt, buffer_length: i64);
+    fn tenure_set_statement_estimator(
+        statement: *mut ffi::sqlite3_stmt,
+        estimator: *const std::ffi::c_void,
+    );
     fn tenure_set_page_snapshot(statement: *mut ffi::sqlite3_stmt, id: u64);
     fn tenure_find_program_use(statement: *mut ffi::sqlite3_stmt, output: &mut ProgramUse);
     fn tenure_has_held_events(statement: *mut ffi::sqlite3_stmt) -> bool;
@@ -79,6 +83,8 @@ unsafe extern "C" {
 pub struct Statement {
     raw: NonNull<ffi::sqlite3_stmt>,
     handle: Rc<Handle>,
+    /// SQLite has a pointer to it.
+    estimator: Option<Box<Estimator<'static>>>,
 }
 
 impl Statement {
@@ -126,6 +132,7 @@ impl Statement {
         let statement = Self {
             raw,
             handle: handle.clone(),
+            estimator: None,
         };
         let remainder = sql
             .get(tail.addr() - sql.as_ptr().addr()..)
@@ -155,6 +162,15 @@ impl Statement {
     /// Returns the trees of the main database that it can use, unless some are unknown.
     pub fn list_trees(&self) -> Option<Vec<TreeId>> {
         collect_trees(|trees| unsafe { tenure_list_statement_trees(self.raw.as_ptr(), trees) })
+    }
+
+    /// Makes it keep its plan if SQLite compiles it again.
+    pub fn keep_estimates(&mut self, estimates: PlanEstimates) {
+        let estimator =
+            (self.estimator).insert(Estimator::new(EstimateSource::Recorded(estimates)).into());
+        unsafe {
+            tenure_set_statement_estimator(self.raw.as_ptr(), ptr::from_ref(&**estimator).cast())
+        };
     }
 
     pub fn is_explain(&self) -> bool {

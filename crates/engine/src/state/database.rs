@@ -12,12 +12,15 @@ use tenure_runtime::memory::Reservation;
 use tenure_transaction::{
     CommitReads, Key, LockMode, NotificationQueue, RemovedRow, RowWrite, TreeId,
 };
+use tokio::time::Instant;
 
 use super::{CommitQueue, Session, SessionSlot, SessionTable};
 use crate::DatabaseConfig;
 use crate::connection::{Connection, ConnectionPool};
 use crate::locks::Locks;
 use crate::sequences::{SequenceHighWaterMarks, Sequences, SuspendedValues};
+use crate::sqlite::SCHEMA_TREE;
+use crate::statistics::{StatisticsStore, is_empty_tree};
 use crate::task::TaskContext;
 use crate::transaction::{LocalStream, Portal, Stream, Transaction};
 use crate::workers::Dispatcher;
@@ -59,6 +62,10 @@ pub struct DatabaseState {
     /// The last record in which this writer has stored the mark of a sequence.
     pub last_mark_lsn: Cell<Lsn>,
     pub notifications: RefCell<NotificationQueue>,
+    /// No table is sampled in the background before it.
+    pub next_sample_time: Cell<Option<Instant>>,
+    /// The generation of the statistics in the last hints.
+    pub hinted_generation: Cell<u64>,
     notification_reservation: Cell<Option<Reservation>>,
     last_state_sequence: Cell<u64>,
     reference: Weak<Self>,
@@ -68,6 +75,7 @@ impl DatabaseState {
     pub fn new(config: DatabaseConfig, store: Rc<PageStore>) -> Rc<Self> {
         let task_context = TaskContext {
             storage: Rc::downgrade(&store.storage).into(),
+            statistics: StatisticsStore::new(Rc::downgrade(&store.storage)),
             ..TaskContext::new(&config)
         };
         Rc::new_cyclic(|reference| Self {
@@ -96,6 +104,8 @@ impl DatabaseState {
             is_closed: Cell::new(false),
             has_failed_exact_marks: Cell::new(false),
             notifications: RefCell::default(),
+            next_sample_time: Cell::new(None),
+            hinted_generation: Cell::new(0),
             notification_reservation: Cell::new(None),
             last_state_sequence: Cell::new(0),
             reference: reference.clone(),
@@ -201,6 +211,16 @@ impl DatabaseState {
         }
     }
 
+    /// Follows a commit that has changed `tree` without a list of its rows.
+    pub fn request_tree_sample(&self, tree: TreeId) {
+        let is_empty = (self.store.cache.borrow().get_head_page(tree.0)).is_some_and(is_empty_tree);
+        if tree > SCHEMA_TREE {
+            self.task_context
+                .statistics
+                .record_tree_change(tree, is_empty);
+        }
+    }
+
     /// For `reads` at the head, whose transaction has changed nothing.
     pub fn log_reads(&self, reads: Option<CommitReads>) {
         if let Some(reads) = reads {
@@ -211,6 +231,7 @@ impl DatabaseState {
 
     /// Returns the LSN of the commit of `changes` on `base`, unless no transaction could notice it.
     fn assign_commit_lsn(&self, base: Version, changes: &[RowWrite]) -> Option<Lsn> {
+        self.task_context.statistics.count_writes(changes);
         let mut lsn = self.store.get_head().content_lsn;
         if lsn == base.content_lsn {
             if changes.is_empty() || !self.has_repeatable_reader() {

@@ -47,16 +47,17 @@ pub async fn prepare_at_snapshot(
     result
 }
 
-pub fn prepare_execution(
+/// Like [`prepare_plan`], for the values of the parameters of `execution`.
+pub async fn prepare_execution(
     scope: &mut TransactionScope<'_>,
     execution: &Execution,
-) -> impl Future<Output = Result<Rc<Plan>, SqlError>> {
-    prepare_plan(
-        scope,
-        &execution.sql,
-        &execution.parameter_types,
-        &execution.settings,
-    )
+) -> Result<Rc<Plan>, SqlError> {
+    let (types, task) = (&execution.parameter_types, &scope.context.task);
+    let plan = prepare_plan(scope, &execution.sql, types, &execution.settings).await?;
+    scope
+        .get_connection()
+        .choose_variant(task, plan, execution)
+        .await
 }
 
 pub fn record_schema_read(scope: &mut TransactionScope<'_>, tree: TreeId) {

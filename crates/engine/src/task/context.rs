@@ -21,6 +21,7 @@ use crate::locks::Locks;
 use crate::row_state::row_tracker::RowTrackers;
 use crate::sequences::Sequences;
 use crate::sqlite::{TempSpace, TempTypeRegistry};
+use crate::statistics::StatisticsStore;
 
 pub struct TaskContext {
     pub storage: Option<Weak<dyn Storage>>,
@@ -29,6 +30,8 @@ pub struct TaskContext {
     /// The last plain rowid that was chosen in each table, above which the next is probably free.
     pub last_rowids: RefCell<FxHashMap<TreeId, i64>>,
     pub row_trackers: RowTrackers,
+    /// Empty on a worker, whose plans come with their estimates.
+    pub statistics: StatisticsStore,
     pub cpu_share: CpuShare,
     pub stall_budget: StallBudget,
     pub run_queues: RunQueues,
@@ -86,6 +89,7 @@ impl TaskContext {
             sequences: RefCell::default(),
             last_rowids: RefCell::default(),
             row_trackers: RowTrackers::default(),
+            statistics: StatisticsStore::default(),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
             run_queues: RunQueues::default(),

@@ -1,4 +1,4 @@
-//! The time, the random values and the decisions of the locking clauses of one step.
+//! The time, the random values, the estimates of the plans and the decisions of the locking clauses of one step.
 //!
 //! A statement that restarts, and a portal that is opened again, get the same ones. They therefore choose
 //! the rows whose locks and pages they have waited for.
@@ -6,8 +6,10 @@
 use chacha20::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
+use tenure_protocol::version::FieldSince;
 
 use crate::row_state::clause_state::ClauseState;
+use crate::statistics::PinnedEstimates;
 
 /// A query that has read the clock more often cannot be opened again past that point.
 const MAX_CLOCK_READING_COUNT: usize = 64 << 10;
@@ -85,6 +87,8 @@ pub struct StepInputs {
     /// A named algorithm, which gives the same values in every build.
     #[serde(skip)]
     generator: Option<Box<ChaCha12Rng>>,
+    #[serde(with = "FieldSince::<7>")]
+    pub estimates: PinnedEstimates,
 }
 
 impl StepInputs {
@@ -113,6 +117,7 @@ impl Clone for StepInputs {
             clause_state: self.clause_state.clone(),
             external_reads: self.external_reads.clone(),
             generator: None,
+            estimates: self.estimates.clone(),
             ..*self
         }
     }

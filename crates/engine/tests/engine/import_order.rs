@@ -6,6 +6,7 @@ use tenure_import_order::assert_import_order;
 const LAYERS: &[&str] = &[
     "config",
     "interface",
+    "statistics",
     "row_state",
     "task",
     "foreign_keys",

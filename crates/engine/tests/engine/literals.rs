@@ -156,7 +156,6 @@ async fn conditions_keep_their_literals_where_those_can_select_an_index() {
     for change in [
         "CREATE INDEX partial ON t(r) WHERE n = 20",
         "CREATE INDEX computed ON t(n + 20)",
-        "INSERT INTO t(n) VALUES (1), (1), (2);; ANALYZE",
     ] {
         let schema = format!("{SCHEMA};; CREATE TABLE plain(n);; {change}");
         for (statement, expected_count) in [

@@ -106,6 +106,7 @@ mod skipping_progress;
 mod skipping_scans;
 mod snapshot_advances;
 mod standard_bodies;
+mod statistics;
 mod step_effects;
 mod streaming;
 mod subtransactions;

@@ -161,8 +161,9 @@ async fn an_action_for_a_replaced_parent_never_corrupts_the_updated_row() {
 }
 
 #[tokio::test]
-async fn analyze_inside_a_write_runs_after_it() {
+async fn analyze_of_cluster_version_6_inside_a_write_runs_after_it() {
     let fixture = Fixture::create(SETUP).await;
+    (fixture.storage.cluster_version).set(Some(tenure_protocol::ClusterVersion(6)));
     let [mut client] = fixture.connect();
     let sql = "CREATE TABLE t (id serial PRIMARY KEY, n int);; CREATE INDEX ON t (n);;
         INSERT INTO plans VALUES ('ANALYZE t');; INSERT INTO t (n) VALUES (interfere())";

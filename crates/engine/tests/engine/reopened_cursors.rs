@@ -110,6 +110,8 @@ async fn check_rows_after_change(change: &str) {
         INSERT INTO item SELECT i, 1, -i, 'x' FROM generate_series(1, 100) AS i",
     )
     .await;
+    // Only this version's `ANALYZE` writes the tables of statistics.
+    (fixture.storage.cluster_version).set(Some(ClusterVersion(6)));
     let [mut client] = fixture.connect();
     client.state.isolation.database = IsolationLevel::RepeatableRead;
     let sql = "SELECT id FROM item WHERE kind = 1 AND body = 'x'";

@@ -76,6 +76,9 @@ pub enum StatePart {
     },
     /// For each scanned legacy column: its identity, the first LSN for which the result holds, and the result.
     ScanResults(Vec<(String, Lsn, i64)>),
+    /// The planner's statistics. They serve only to choose among correct plans.
+    #[serde(with = "crate::version::VariantSince::<7>")]
+    Statistics(Bytes),
 }
 
 /// A session as it passes from one writer to the next.

@@ -61,6 +61,9 @@ pub(crate) use self::types::{create_value_relation, translate_domain_default};
 use crate::schema::Schema;
 use crate::schema::definition::Parser;
 
+/// Samples the table with the stored name of its argument, in the main database.
+pub const ANALYZE_FUNCTION: &str = "tenure_analyze";
+
 pub(crate) const COMMANDS: [&str; 11] = [
     "REFRESH", "CREATE", "ALTER", "DROP", "TRUNCATE", "VACUUM", "ANALYZE", "REINDEX", "COMMENT",
     "GRANT", "REVOKE",

@@ -36,6 +36,9 @@ pub(crate) const DATA_COMMANDS: &[&str] = &[
     "SELECT", "INSERT", "UPDATE", "DELETE", "WITH", "VALUES", "TABLE", "REPLACE", "(",
 ];
 
+/// The estimates from which SQLite's planner has chosen a plan, in ascending order of the hashes of its questions.
+pub type PlanEstimates = std::sync::Arc<[(u64, i16)]>;
+
 /// Where an execution has the values of a translation's parameters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ParameterSource {
@@ -106,6 +109,8 @@ pub struct Translation {
     pub clock_literal: Option<ClockLiteral>,
     /// The statement is `SET CONSTRAINTS`, and has nothing for SQLite to run.
     pub constraint_mode: Option<ConstraintMode>,
+    /// If present, the planner uses them instead of the current statistics.
+    pub estimates: Option<PlanEstimates>,
     pub(crate) copy_target: Option<Box<CopyTarget>>,
     pub(crate) result_shape: ResultShape,
 }

@@ -109,6 +109,7 @@ impl Database {
             (tenure_sql::START_CLAIM_FUNCTION, Some(false)),
             (tenure_sql::IS_RECHECKED_FUNCTION, Some(false)),
             (tenure_sql::RECHECK_VALUE_FUNCTION, None),
+            (tenure_sql::ANALYZE_FUNCTION, None),
         ] {
             let flags = FunctionFlags::SQLITE_UTF8;
             (connection.create_scalar_function(name, -1, flags, move |_| Ok(result))).unwrap();

@@ -151,11 +151,11 @@ fn sqlite_syntax_keeps_its_meaning() {
 }
 
 #[test]
-fn analyze_makes_other_connections_reload_the_schema() {
-    let database = Database::new("CREATE TABLE t (a int UNIQUE); ANALYZE");
+fn analyze_changes_no_schema() {
+    let database = Database::new("CREATE TABLE t (a int UNIQUE)");
     let version = get_outcome(&database, "PRAGMA schema_version");
-    database.run_script("ANALYZE t").unwrap();
-    assert_ne!(get_outcome(&database, "PRAGMA schema_version"), version);
+    database.run_script("ANALYZE t; ANALYZE").unwrap();
+    assert_eq!(get_outcome(&database, "PRAGMA schema_version"), version);
 }
 
 #[test]

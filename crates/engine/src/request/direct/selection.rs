@@ -79,12 +79,7 @@ fn find_plan(
 ) -> Option<Rc<DispatchPlan>> {
     let (execution, state) = (find_execution(request)?, &request.state);
     let mode = check_session(shared, session, request)?;
-    let plan = connection.find_cached_plan(
-        state,
-        &execution.sql,
-        &execution.parameter_types,
-        &execution.settings,
-    )?;
+    let plan = connection.find_execution_plan(state, execution)?;
     let dispatch_plan = connection.get_dispatch_plan(&plan)?;
     let is_autocommit = state.transaction.is_none() && request.steps.len() == 1;
     let can_write = || {

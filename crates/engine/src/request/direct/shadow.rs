@@ -39,12 +39,10 @@ fn repeat_statement(
         input.get_execution(),
     );
     connection.view.open_transaction_snapshot(&snapshot, false);
-    let plan = connection.find_cached_plan(
-        &input.request.state,
-        &execution.sql,
-        &execution.parameter_types,
-        &execution.settings,
-    )?;
+    let plan = connection.find_execution_plan(&input.request.state, execution)?;
+    // A sample since the dispatch may have changed the plan.
+    let estimates = input.plan.translation.estimates.as_ref();
+    (plan.get_estimates().is_none_or(|it| Some(it) == estimates)).then_some(())?;
     connection.begin_statement().ok()?;
     let parent = Task::new(shared.task_context.clone(), SessionState::default());
     let task = input.create_task(&parent);

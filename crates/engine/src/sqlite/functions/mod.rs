@@ -2,6 +2,7 @@
 //! repeat in a restarted statement.
 
 mod aggregates;
+mod analysis;
 mod channels;
 pub mod pattern;
 pub mod row_source;
@@ -65,6 +66,7 @@ pub(super) fn register_functions(
     register_dialect_functions(connection)?;
     register_sequence_functions(connection)?;
     register_update_marks(connection)?;
+    analysis::register_analyze_function(connection)?;
     register_channel_functions(connection)?;
     register_random_functions(connection, max_value_size_bytes)?;
     for name in SLOW_BUILT_INS {

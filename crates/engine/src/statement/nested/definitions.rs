@@ -92,7 +92,7 @@ impl NestedRunner<'_> {
         let is_inside_write = self.is_inside_write();
         // Statistics change no result, but SQLite loads them with a new schema.
         if (is_inside_write || self.with_depth > 0)
-            && plan.translation.statements[0].starts_with("ANALYZE")
+            && (plan.translation.statements.iter()).any(|it| it.starts_with("ANALYZE"))
         {
             let is_same = |it: &Rc<Plan>| it.translation.statements == plan.translation.statements;
             if !self.postponed_scripts.iter().any(is_same) {

@@ -39,6 +39,7 @@ pub struct MemoryStorage {
     pub max_staging_lsn: Cell<Option<Lsn>>,
     pub writer_count: Cell<u64>,
     pub migrations: RefCell<Vec<tenure_engine::Migration>>,
+    pub statistics_request_count: Cell<u32>,
     /// `None` is the newest.
     pub cluster_version: Cell<Option<ClusterVersion>>,
 }
@@ -219,6 +220,10 @@ impl Storage for MemoryStorage {
 
     fn request_migration(&self, migration: tenure_engine::Migration) {
         self.migrations.borrow_mut().push(migration);
+    }
+
+    fn request_statistics(&self) {
+        self.statistics_request_count.update(|count| count + 1);
     }
 
     fn get_cluster_version(&self) -> ClusterVersion {
