@@ -104,6 +104,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A routine's statements run nested in their caller, and any wait repeats the whole statement](decisions/sql/routines.md)
 - [A `ctid` is the rowid, and a match from outside is verified or refused](decisions/sql/row-addresses.md)
 - [Storing and changing typed definitions](decisions/sql/schema-definitions.md)
+- [The small forms that real schemas need](decisions/sql/small-forms.md)
 - [The CPU of the typed pipeline](decisions/sql/sql-cpu.md)
 - [The SQL front end](decisions/sql/sql-front-end.md) (superseded)
 - [Ordered scans on nullable columns](decisions/sql/sql-ordered-scans.md)

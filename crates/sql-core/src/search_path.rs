@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::Settings;
 
 use crate::identifier::MAX_NAME_LENGTH;
+use crate::quoting::format_name;
 
 pub const SEARCH_PATH_PARAMETER: &str = "search_path";
 /// The path at a portal's `Bind` or `DECLARE`, if the session's differs. No parameter can have this name.
@@ -42,6 +43,15 @@ impl SearchPath {
         find_index(schema)
             .zip(find_index("pg_catalog"))
             .is_some_and(|(index, catalog_index)| index < catalog_index)
+    }
+
+    /// The inverse of [`Self::parse`].
+    pub fn format_setting(&self) -> String {
+        match self.0.as_deref() {
+            None => "\"$user\", public".to_owned(),
+            Some([]) => "\"\"".to_owned(),
+            Some(names) => Vec::from_iter(names.iter().map(|it| format_name(it))).join(", "),
+        }
     }
 
     pub fn iter_schemas(&self) -> impl Iterator<Item = &str> {

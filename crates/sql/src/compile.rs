@@ -69,6 +69,7 @@ pub(crate) fn compile_in_scope(
     let mut resolver = Resolver::new(schema, Some(Namespace::Main), source.len());
     resolver.routine_scope = scope;
     resolver.is_default = table.is_none();
+    resolver.is_table_expression = true;
     if let Some(table) = table {
         resolver.enter_table(table.clone().into())?;
     }

@@ -21,7 +21,13 @@ use crate::routines::MemoryMeter;
 pub const ROW_SOURCE_TABLE: &str = "sqlite_tenure_rows";
 /// Includes the row's number.
 pub const ROW_SOURCE_COLUMN_COUNT: usize = 40;
-pub const ROW_SOURCE_ARGUMENT_COUNT: usize = 48;
+const ARGUMENT_COUNT: usize = 48;
+/// The most that any name of the table takes.
+pub const ROW_SOURCE_ARGUMENT_COUNT: usize = 160;
+/// Cluster version 7 has added this name.
+pub(crate) const MANY_CALLS_TABLE: &str = "sqlite_tenure_many_calls";
+/// A call passes at most this many arguments besides its own.
+pub(crate) const MAX_ADDED_ARGUMENT_COUNT: usize = 3;
 /// The name that the set-returning calls of a select list get in `FROM`.
 pub(crate) const SELECT_LIST_SOURCE: &str = "rows";
 /// Adds a last row, in which the values and the ordinality are NULL. No stored text has it.
@@ -32,15 +38,23 @@ const ESTIMATED_FUNCTION_ROW_COUNT: usize = 10;
 
 const WIDE_COLUMN_COUNT: usize = 512;
 
-/// Each name of the table with its number of columns. Declaring one takes a connection time linear in that number.
-pub const ROW_SOURCE_TABLES: [(&str, usize); 2] = [
-    (ROW_SOURCE_TABLE, ROW_SOURCE_COLUMN_COUNT),
-    ("sqlite_tenure_wide_rows", WIDE_COLUMN_COUNT),
+/// Each name of the table with its numbers of columns and arguments. Declaring one takes a connection time linear in those.
+pub const ROW_SOURCE_TABLES: [(&str, usize, usize); 3] = [
+    (ROW_SOURCE_TABLE, ROW_SOURCE_COLUMN_COUNT, ARGUMENT_COUNT),
+    ("sqlite_tenure_wide_rows", WIDE_COLUMN_COUNT, ARGUMENT_COUNT),
+    (
+        MANY_CALLS_TABLE,
+        ROW_SOURCE_COLUMN_COUNT,
+        ROW_SOURCE_ARGUMENT_COUNT,
+    ),
 ];
 
 /// `value_count` has passed [`check_column_count`].
-pub(crate) fn choose_row_source(value_count: usize) -> &'static str {
-    ROW_SOURCE_TABLES[usize::from(value_count >= ROW_SOURCE_COLUMN_COUNT)].0
+pub(crate) fn choose_row_source(value_count: usize, argument_count: usize) -> &'static str {
+    let tables = ROW_SOURCE_TABLES.iter();
+    (tables.filter(|it| value_count < it.1))
+        .min_by_key(|it| argument_count > it.2)
+        .map_or(MANY_CALLS_TABLE, |it| it.0)
 }
 
 pub(crate) fn check_column_count(value_count: usize) -> Result<(), SqlError> {
@@ -58,9 +72,9 @@ pub(crate) fn check_column_count(value_count: usize) -> Result<(), SqlError> {
 }
 
 /// Returns the text for `sqlite3_declare_vtab`.
-pub fn declare_row_source(column_count: usize) -> String {
+pub fn declare_row_source(column_count: usize, argument_count: usize) -> String {
     let columns = (0..column_count).map(|index| format!("column{index}"));
-    let arguments = (0..ROW_SOURCE_ARGUMENT_COUNT).map(|index| format!("argument{index} HIDDEN"));
+    let arguments = (0..argument_count).map(|index| format!("argument{index} HIDDEN"));
     format!(
         "CREATE TABLE rows ({})",
         Vec::from_iter(columns.chain(arguments)).join(", ")

@@ -128,8 +128,12 @@ fn describe_duplicate(
     let (keys, types): (Vec<_>, Vec<_>) = format_index_keys(&index, &table, environment)
         .into_iter()
         .unzip();
-    let values = types.into_iter().map(|data_type| {
+    let values = types.into_iter().enumerate().map(|(position, data_type)| {
         let value = take_value(&mut cursor)?;
+        if (index.options.find_null_substitute(position)).is_some_and(|it| it.matches_value(&value))
+        {
+            return Some("null".to_owned());
+        }
         Some(
             format_text(&value, data_type, environment)
                 .unwrap_or_else(|_| format_value(&value).into_owned()),

@@ -52,8 +52,7 @@ SELECT *, nullif(d, 0), coalesce(c, c), coalesce(c, 'x'), lag(d) OVER (), (SELEC
 SELECT c, d FROM t UNION SELECT c, d::numeric(6, 2) FROM t;
 
 CREATE TABLE points (code text PRIMARY KEY, a varchar(3), b varchar(3));
--- refused
-CREATE TABLE c (code char(3) REFERENCES points);
+CREATE TABLE padded (code char(3) REFERENCES points);
 -- refused
 CREATE TABLE c (value points);
 CREATE TABLE IF NOT EXISTS points AS SELECT 1;

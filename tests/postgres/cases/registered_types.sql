@@ -47,8 +47,8 @@ INSERT INTO log VALUES (1), (1), (2), (2), (3);
 DELETE FROM log WHERE ctid IN (SELECT ctid FROM log WHERE n = 1 LIMIT 1);
 DELETE FROM log a USING log b WHERE a.n = b.n AND a.ctid > b.ctid;
 SELECT count(*) FROM log WHERE ctid = ANY (ARRAY(SELECT min(ctid) FROM log GROUP BY n));
--- refused
 SELECT count(*) FROM log WHERE ctid::text::tid = ctid;
+SELECT count(*) FROM log WHERE ctid NOT IN (SELECT min(ctid::text)::tid FROM log);
 
 -- Rarer spellings and functions.
 CREATE TABLE t (id int NOT NULL, a _int4, b _text, i interval(6), j interval day to second);

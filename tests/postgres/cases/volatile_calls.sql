@@ -392,6 +392,12 @@ INSERT INTO t SELECT row_number() OVER () FROM generate_series(1, 4) s WHERE is_
 SELECT count_rows() + row_number() OVER () FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 9;
 INSERT INTO t SELECT count_rows() + row_number() OVER (ORDER BY -s) FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 3;
 SELECT nextval('s'), generate_series(1, 5) LIMIT 5;
+SELECT nextval('s'), generate_series(1, 2) FROM generate_series(1, 9) n LIMIT 3 OFFSET 1;
+SELECT nextval('s'), generate_series(1, 2) LIMIT 9;
+SELECT nextval('s');
+CREATE TABLE allowed AS SELECT 2 AS n;
+CREATE FUNCTION is_allowed(int) RETURNS boolean LANGUAGE sql AS 'SELECT $1 IN (SELECT n FROM allowed)';
+INSERT INTO t SELECT row_number() OVER () FROM generate_series(1, 4) s WHERE is_allowed(s);
 SELECT count_rows(), generate_series(1, 2) FROM generate_series(1, 2) n LIMIT 3;
 SELECT lag(count_rows(), ceil(random() / 2 + 0.1)::int) OVER (ORDER BY n) FROM generate_series(1, 3) n;
 CREATE VIEW counts AS SELECT count_rows(), generate_series(1, 2);

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use tenure_protocol::SqlError;
 use tenure_protocol::page::PageImage;
 use tenure_sql::iter_used_types;
+use tenure_sql::schema::definition::DROPPED_AT_COMMIT_FIELD;
 
 use super::Connection;
 use crate::sqlite::TempCopy;
@@ -29,6 +30,8 @@ pub struct TempState {
     pub is_changed: bool,
     /// The open transaction may have created an object.
     pub may_have_new_objects: bool,
+    /// A transaction has created a table with `ON COMMIT DROP`, possibly an earlier one.
+    has_used_commit_drop: bool,
 }
 
 impl Connection {
@@ -58,6 +61,7 @@ impl Connection {
             export: None,
             is_changed: true,
             may_have_new_objects: self.temp.may_have_new_objects,
+            has_used_commit_drop: self.temp.has_used_commit_drop,
         };
     }
 
@@ -123,9 +127,25 @@ impl Connection {
             || self.has_uncommitted_temp_writes()
                 && self.handle.run_trusted(find_object).unwrap_or(true);
         if self.has_uncommitted_temp_writes() {
+            self.temp.has_used_commit_drop |= self.render_commit_drop()?.is_some();
             self.publish_temp_types()?;
         }
         Ok(())
+    }
+
+    /// Returns whether the open transaction may have created a table with `ON COMMIT DROP`.
+    pub fn may_have_transaction_tables(&self) -> bool {
+        self.temp.has_used_commit_drop
+            && self.temp.may_have_new_objects
+            && self.has_uncommitted_temp_writes()
+    }
+
+    /// Returns the statement that drops the tables with `ON COMMIT DROP`, if there are any.
+    pub fn render_commit_drop(&self) -> Result<Option<String>, SqlError> {
+        let sql = "SELECT 'DROP TABLE ' || group_concat(format('pg_temp.\"%w\"', name)) || ' CASCADE' \
+            FROM sqlite_temp_schema WHERE type = 'table' AND instr(sql, ?1)";
+        (self.handle)
+            .run_trusted(|it| it.query_row(sql, [DROPPED_AT_COMMIT_FIELD], |row| row.get(0)))
     }
 
     /// Drops the temp objects within the open transaction.

@@ -8,6 +8,7 @@ use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tenure_pages::HEADER_PAGE;
 use tenure_protocol::SqlError;
 use tenure_protocol::outcome::RecordOrigin;
@@ -71,7 +72,11 @@ pub async fn run_deferred_work(scope: &mut TransactionScope<'_>) -> Result<(), S
         scope.connection.iter().for_each(|it| it.end_read());
     }
     if scope.transaction.deferred_checks.has_trigger_event() {
-        Box::pin(fire_deferred_triggers(scope)).await?;
+        Box::pin(run_own_statement(
+            scope,
+            "SET CONSTRAINTS ALL IMMEDIATE".into(),
+        ))
+        .await?;
     }
     if !scope.transaction.deferred_checks.is_empty() {
         Box::pin(run_command(scope, |it, checks| {
@@ -90,6 +95,9 @@ pub async fn commit_transaction(
 ) -> Result<CommitOutcome, SqlError> {
     let context = scope.context;
     run_deferred_work(scope).await?;
+    if (scope.connection.as_ref()).is_some_and(|it| it.may_have_transaction_tables()) {
+        Box::pin(drop_transaction_tables(scope)).await?;
+    }
     let has_temp_objects =
         (scope.connection.as_ref()).is_some_and(|it| it.has_uncommitted_temp_objects());
     let has_session_state = has_temp_objects || scope.transaction.channel_actions.has_listen();
@@ -150,8 +158,18 @@ pub async fn commit_transaction(
     Ok(outcome)
 }
 
-async fn fire_deferred_triggers(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
-    let execution = Execution::new("SET CONSTRAINTS ALL IMMEDIATE".into());
+/// Drops the temp tables with `ON COMMIT DROP`.
+async fn drop_transaction_tables(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    let (task, snapshot) = (&scope.context.task, scope.get_snapshot());
+    let connection = scope.open_connection(&snapshot).await?;
+    match connection.run(task, |it| it.render_commit_drop()).await? {
+        Some(sql) => run_own_statement(scope, sql.into()).await,
+        None => Ok(()),
+    }
+}
+
+async fn run_own_statement(scope: &mut TransactionScope<'_>, sql: Bytes) -> Result<(), SqlError> {
+    let execution = Execution::new(sql);
     let mut attempts = Attempts::start(scope);
     let result = start_statement(scope, &mut attempts, &execution, 0).await;
     finish_sequence_use(scope, result).await?.portal.map(drop)

@@ -18,6 +18,7 @@ const MAX_CLOCK_READING_COUNT: usize = 64 << 10;
 #[derive(Clone, Default)]
 pub struct ExternalReads {
     clock_readings_us: Vec<i64>,
+    last_reading_us: i64,
     /// It has read a list of sessions or locks, or more than `clock_readings_us` holds.
     is_incomplete: bool,
     /// The next reading, while the query repeats the rows that it has produced.
@@ -25,8 +26,9 @@ pub struct ExternalReads {
 }
 
 impl ExternalReads {
-    /// Returns `now_us`, or else the reading of the first run.
+    /// Returns `now_us`, or else the reading of the first run. The readings increase strictly, which orders `uuidv7`.
     pub fn read_clock(&mut self, now_us: i64) -> i64 {
+        let now_us = now_us.max(self.last_reading_us + 1);
         if let Some(index) = &mut self.replay_index
             && let Some(reading_us) = self.clock_readings_us.get(*index)
         {
@@ -39,6 +41,7 @@ impl ExternalReads {
         } else {
             self.clock_readings_us.push(now_us);
         }
+        self.last_reading_us = now_us;
         now_us
     }
 

@@ -83,6 +83,7 @@ mod predictions;
 mod private_pages;
 mod privileges;
 mod ranking;
+mod recent_forms;
 mod record_origins;
 mod reopened_cursors;
 mod replaced_functions;

@@ -29,6 +29,7 @@ pub enum CastContext {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Category {
     Array,
+    BitString,
     Boolean,
     Composite,
     Enum,
@@ -51,6 +52,7 @@ pub(super) fn get_category(data_type: Type) -> Category {
         Type::Interval => Category::Interval,
         Type::Any | Type::SqliteJson | Type::Unknown => Category::Untyped,
         _ if data_type.is_number() || data_type.is_object_identifier() => Category::Number,
+        _ if data_type.is_bit_string() => Category::BitString,
         _ if data_type.is_string() => Category::String,
         _ if data_type.is_temporal() => Category::Temporal,
         _ => Category::Other,
@@ -60,6 +62,7 @@ pub(super) fn get_category(data_type: Type) -> Category {
 pub(super) fn is_preferred(data_type: Type) -> bool {
     use Type::*;
     matches!(data_type, Bool | Float8 | Oid | Text | Timestamptz(_))
+        || data_type.without_modifier() == Type::VARBIT
 }
 
 /// Within a category, a cast to a higher rank is implicit and one to a lower rank needs an assignment.
@@ -97,6 +100,10 @@ fn find_required_context(source: Type, target: Type) -> Option<CastContext> {
             Implicit
         }
         (Type::CIDR, Type::INET) => Implicit,
+        _ if source.is_bit_string() && target.is_bit_string() => Implicit,
+        (Int4 | Int8, other) | (other, Int4 | Int8) if other.without_modifier() == Type::BIT => {
+            Explicit
+        }
         (Name, Char(_) | Varchar(_))
         | (Type::INET, Type::CIDR)
         | (_, Type::CITEXT)
@@ -153,11 +160,12 @@ pub fn find_cast(source: Type, target: Type, context: CastContext) -> Option<Rou
             };
             let (source_code, target_code) = (source.get_code(), target.get_code());
             // Equal casts must have equal text, or SQLite would not match an index's expression.
+            let element = target.get_element_type().unwrap_or(target);
             let is_explicit = context == CastContext::Explicit
-                && matches!(
-                    target.get_element_type().unwrap_or(target),
+                && (matches!(
+                    element,
                     Type::Varchar(Some(_)) | Type::Char(Some(_)) | Type::Bool | Type::Record(_)
-                );
+                ) || element.is_bit_string());
             let (modifier, flag) = (target.get_modifier(), u8::from(is_explicit));
             format!("{function}({{0}}, {source_code}, {target_code}, {modifier}, {flag})")
         },
@@ -176,6 +184,7 @@ fn find_simple_template(source: Type, target: Type) -> Option<&'static str> {
     Some(match (source, target) {
         _ if source == target || source.without_modifier() == target => IDENTITY_TEMPLATE,
         (Numeric(_) | Enum(_) | Record(_), Any) => return None,
+        (_, Type::BIT | Type::VARBIT) if source.is_bit_string() => IDENTITY_TEMPLATE,
         (Array(element), Any) if element.get_type().has_internal_form() => return None,
         (Record(_), Record(RecordType::Anonymous(_))) => IDENTITY_TEMPLATE,
         (Array(source), Array(target)) => {

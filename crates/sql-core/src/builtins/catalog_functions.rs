@@ -86,11 +86,12 @@ pub(super) static CATALOG_FUNCTIONS: &[Signature] = &[
     define_lookup("pg_get_viewdef", &[TEXT], TEXT),
     define_lookup("pg_get_viewdef", &[TEXT, BOOL], TEXT),
     define_lookup("pg_get_functiondef pg_get_function_arguments pg_get_function_identity_arguments pg_get_function_result", &[OID], TEXT),
+    define_lookup("pg_get_statisticsobjdef pg_get_statisticsobjdef_columns", &[OID], TEXT),
     define_lookup("obj_description shobj_description", &[OID, NAME], TEXT),
     define("pg_options_to_table", &[TEXT_ARRAY], ANY, "'options', 2, {0}, 25").returning_rows(&[("option_name", TEXT), ("option_value", TEXT)]),
 
-    // There are no partitions, rules, statistics objects or user-defined tablespaces.
-    define("pg_get_partkeydef pg_get_partition_constraintdef pg_get_ruledef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_function_sqlbody", &[OID], TEXT, "({0} + NULL)"),
+    // There are no partitions, rules or user-defined tablespaces.
+    define("pg_get_partkeydef pg_get_partition_constraintdef pg_get_ruledef pg_get_function_sqlbody", &[OID], TEXT, "({0} + NULL)"),
     define("pg_get_ruledef", &[OID, BOOL], TEXT, "({0} + {1} + NULL)"),
     define("pg_statistics_obj_is_visible", &[OID], BOOL, "({0} + NULL)"),
     define("pg_partition_ancestors", &[REGCLASS], REGCLASS, "'value', 1, {0} + NULL").returning_rows(&[("relid", REGCLASS)]),

@@ -43,6 +43,7 @@ fn find_operand_types(left: Type, right: Type) -> Option<[Type; 2]> {
         ] => [named; 2],
         [Record(_), Record(_)] => [Type::RECORD; 2],
         [Type::INET, Type::CIDR] | [Type::CIDR, Type::INET] => [Type::INET; 2],
+        [Type::BIT, Type::VARBIT] | [Type::VARBIT, Type::BIT] => [Type::VARBIT; 2],
         [Char(_), Varchar(_)] | [Varchar(_), Char(_)] => [Char(None); 2],
         [Time(_), Interval] | [Interval, Time(_)] => [Interval; 2],
         _ if are_all(Type::is_string) => [Text; 2],

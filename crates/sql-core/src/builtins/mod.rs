@@ -4,9 +4,11 @@
 //! PostgreSQL would choose, and the SQLite text that computes it on stored forms.
 
 mod array_functions;
+mod bit_functions;
 mod casts;
 mod catalog_functions;
 mod comparisons;
+mod extension_functions;
 mod fallibility;
 mod library_functions;
 mod operators;
@@ -22,12 +24,15 @@ use std::sync::LazyLock;
 use tenure_protocol::SqlError;
 
 use self::array_functions::ARRAY_FUNCTIONS;
+use self::bit_functions::BIT_FUNCTIONS;
 pub use self::casts::{
     CastContext, can_cast, convert_constant, convert_constant_with, convert_literal, find_cast,
     find_common_type, parse_number_literal, render_conversion, render_stored_form,
 };
 use self::catalog_functions::CATALOG_FUNCTIONS;
 use self::comparisons::IndexRange;
+use self::extension_functions::EXTENSION_FUNCTIONS;
+pub use self::extension_functions::find_extension;
 pub use self::fallibility::{is_infallible_function, is_infallible_text};
 use self::library_functions::LIBRARY_FUNCTIONS;
 use self::operators::OPERATORS;
@@ -91,13 +96,23 @@ pub struct Routine {
 }
 
 static OPERATOR_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| {
-    index_signatures(&[OPERATORS, REGISTERED_FUNCTIONS, ARRAY_FUNCTIONS].concat())
+    index_signatures(
+        &[
+            OPERATORS,
+            BIT_FUNCTIONS,
+            REGISTERED_FUNCTIONS,
+            ARRAY_FUNCTIONS,
+        ]
+        .concat(),
+    )
 });
 static POSTGRES_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| {
     index_signatures(
         &[
             POSTGRES_FUNCTIONS,
             LIBRARY_FUNCTIONS,
+            BIT_FUNCTIONS,
+            EXTENSION_FUNCTIONS,
             REGISTERED_FUNCTIONS,
             ARRAY_FUNCTIONS,
             CATALOG_FUNCTIONS,

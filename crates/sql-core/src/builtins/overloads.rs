@@ -6,6 +6,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::Routine;
 use super::casts::{get_category, is_implicit_cast, is_preferred};
+use super::extension_functions::can_be_hidden;
 use super::refusals::describe_call;
 use super::signature::{Pattern, Signature};
 use crate::types::{RecordType, Type};
@@ -48,9 +49,6 @@ pub(super) fn select_overload(
         }
     }
 }
-
-/// PostgreSQL has these functions in extensions, not in `pg_catalog`, so they never hide a stored one.
-const EXTENSION_FUNCTIONS: [&str; 2] = ["digest", "uuid_generate_v4"];
 
 pub struct StoredOverload {
     /// One for each argument.
@@ -96,7 +94,7 @@ pub fn choose_stored_overload(
         };
         if !operands.iter().zip(&overload.types).all(accepts) {
             continue;
-        } else if overload.precedes_catalog || EXTENSION_FUNCTIONS.contains(&name) {
+        } else if overload.precedes_catalog || can_be_hidden(name) {
             candidates.retain(|it| !is_equal_builtin(it));
         }
         if !candidates.iter().any(is_equal_builtin) {

@@ -11,6 +11,8 @@ const FUNCTION_HINTS: &[(&str, &str)] = &[
     ("generate_series", "Call generate_series in FROM."),
     ("date_trunc", "Pass a unit and a timestamp or interval, and use AT TIME ZONE for another zone."),
     ("current_time", "Use localtime."),
+    ("metaphone dmetaphone dmetaphone_alt daitch_mokotoff", "Use soundex or levenshtein."),
+    ("pgp_* armor dearmor encrypt encrypt_iv decrypt decrypt_iv", "Encrypt in the client."),
     ("like", "Use the LIKE operator."),
     ("regexp_*", "Use regexp_match, regexp_matches or regexp_replace."),
 ];

@@ -2,6 +2,7 @@
 //! [`Type`](crate::Type).
 
 pub mod array;
+pub(crate) mod bits;
 mod canonical;
 mod decode;
 mod encode;

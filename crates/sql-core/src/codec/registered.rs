@@ -5,7 +5,7 @@ use tenure_protocol::SqlError;
 
 use super::array::{self, ArrayBuilder};
 use super::network::{Network, format_mac_address, parse_mac_address};
-use super::{decode, format_value};
+use super::{bits, decode, format_value};
 use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_input_error, create_unsupported_error};
 use crate::types::{RegisteredType, Representation, Type};
@@ -60,6 +60,8 @@ pub(super) fn parse_text<'a>(
             Err(create_unsupported_error(&feature, "Use text or bigint."))
         }
         Representation::Opaque | Representation::Caseless => Ok(text.into()),
+        Representation::Bits => bits::parse_bits(text, environment),
+        Representation::CommandId => decode::parse_text(Type::Oid, text, environment),
         Representation::Network => Ok(Network::parse(text, data_type)?
             .format_text(data_type)
             .into()),
@@ -101,6 +103,8 @@ pub(super) fn convert_binary_to_text(
 ) -> Option<String> {
     match (registered.representation, bytes.len()) {
         (Representation::Network, _) => Some(Network::parse_binary(bytes)?.format_text(Type::CIDR)),
+        (Representation::Bits, _) => bits::parse_binary(bytes),
+        (Representation::CommandId, 4) => Some(bytes.get_u32().to_string()),
         (Representation::MacAddress, 6) => Some(format_mac_address(bytes)),
         (Representation::RowId, 6) => Some(format!("({},{})", bytes.get_u32(), bytes.get_u16())),
         _ => None,
@@ -166,7 +170,10 @@ pub(super) fn write_binary(
                 .ok_or_else(|| value.create_mismatch_error(Type::Registered(registered)))?,
         ),
         Representation::RowId => output.put_uint(read_row_id(value)?, 6),
-        Representation::ObjectId => output.put_u32(value.get_integer()? as u32),
+        Representation::Bits => bits::write_binary(&format_value(value), output),
+        Representation::ObjectId | Representation::CommandId => {
+            output.put_u32(value.get_integer()? as u32)
+        }
         Representation::Vector => {
             array::write_binary(value, get_element_type(registered), environment, output)?
         }

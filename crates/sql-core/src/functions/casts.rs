@@ -3,7 +3,7 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::arithmetic::narrow_float;
-use super::{FunctionResult, get_type_argument};
+use super::{FunctionResult, bits, get_type_argument};
 use crate::codec::array::{self, ArrayBuilder};
 use crate::codec::network::Network;
 use crate::codec::{
@@ -95,6 +95,10 @@ pub fn cast_value(
     }
     let converted = match (source.without_modifier(), target.without_modifier()) {
         (Type::Int4, Type::Bool) if is_explicit => (value.get_integer()? != 0).into(),
+        (Type::Int4 | Type::Int8, Type::BIT) => {
+            bits::convert_from_integer(value.get_integer()?, target, environment)?
+        }
+        (Type::BIT, Type::Int4 | Type::Int8) => bits::convert_to_integer(value, target)?,
         (source, target) => convert_value(value, source, target, environment)?,
     };
     match target {
@@ -111,6 +115,9 @@ pub fn cast_value(
         ),
         Type::Time(Some(_)) | Type::Timestamp(Some(_)) | Type::Timestamptz(Some(_)) => {
             datetime::create_value(target, datetime::parse_stored(target, &converted)?)
+        }
+        _ if target.is_bit_string() && target.get_modifier() >= 0 => {
+            bits::fit_bits(&format_value(&converted), target, is_explicit, environment)
         }
         _ => Ok(converted),
     }

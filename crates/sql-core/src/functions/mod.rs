@@ -8,11 +8,14 @@ mod aggregates;
 mod arithmetic;
 mod array_shapes;
 mod arrays;
+mod bits;
 mod calendar;
 mod casts;
 mod clauses;
+mod crypto;
 mod datetime;
 mod degrees;
+mod fuzzy_match;
 mod hash;
 mod interval;
 mod json;
@@ -22,6 +25,7 @@ mod jsonb;
 mod legacy;
 mod like;
 mod network;
+mod passwords;
 mod records;
 mod regexp;
 mod regexp_groups;
@@ -37,6 +41,8 @@ mod system;
 mod text;
 mod time_templates;
 mod truncation;
+mod unicode;
+mod uuids;
 
 use std::cmp::Ordering;
 use std::sync::LazyLock;
@@ -49,6 +55,7 @@ pub use self::aggregates::{AGGREGATES, Accumulator, Aggregate};
 pub use self::array_shapes::set_element;
 pub use self::casts::cast_value;
 pub use self::legacy::*;
+pub use self::passwords::{CRYPT_FUNCTION, estimate_crypt_cost};
 pub use self::regexp::ASCII_PATTERN_PREFIX;
 pub use self::row_address::{
     CHECKSUM_FUNCTION, EXPORT_FUNCTION, ExportedAddresses, VERIFY_FUNCTION,
@@ -178,6 +185,7 @@ pub static FUNCTIONS: LazyLock<Vec<&Function>> = LazyLock::new(|| {
     LEGACY_FUNCTIONS
         .iter()
         .chain(TYPED_FUNCTIONS)
+        .chain(VERSION_7_FUNCTIONS)
         .chain(row_address::ADDRESS_FUNCTIONS)
         .chain(crate::routines::calls::ROUTINE_FUNCTIONS)
         .collect()
@@ -371,7 +379,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_mode", 2, strict!(statistics::find_mode)),
     define_deterministic("pg_percentile", 4, strict!(statistics::compute_percentile)),
     define_deterministic("pg_chr", 1, strict!(strings::create_character)),
-    define_deterministic("pg_digest", 2, strict!(strings::compute_digest)),
+    define_deterministic("pg_digest", 2, strict!(crypto::compute_digest)),
     define_deterministic("pg_encode", 2, strict!(strings::encode_bytes)),
     define_deterministic("pg_decode", 2, strict!(strings::decode_bytes)),
     define_deterministic("pg_convert", 2, strict!(strings::convert_encoding)),
@@ -390,6 +398,25 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_date_bin", 3, strict!(calendar::find_bin)),
     define_deterministic("pg_justify", 2, strict!(calendar::justify_interval)),
     define_deterministic("pg_age", 2, strict!(calendar::compute_age)),
+];
+
+/// No definition can call these before cluster version 7.
+#[rustfmt::skip]
+pub static VERSION_7_FUNCTIONS: &[Function] = &[
+    define_deterministic("pg_bits", 4, strict!(bits::call_bit_function)),
+    define_deterministic("pg_bytes", 4, strict!(bits::call_byte_function)),
+    define_deterministic("pg_hmac", 3, strict!(crypto::compute_hmac)),
+    define_volatile("pg_random_bytes", 1, strict!(crypto::generate_random_bytes)),
+    define_deterministic(CRYPT_FUNCTION, 2, strict!(passwords::compute_hash)),
+    define_deterministic("pg_salt", 3, strict!(passwords::create_salt)),
+    define_deterministic("pg_time_uuid", 3, strict!(uuids::create_from_time)),
+    define_deterministic("pg_uuid", 3, strict!(uuids::call_uuid_function)),
+    define_deterministic("pg_normalize", 2, strict!(unicode::normalize_text)),
+    define_deterministic("pg_is_normalized", 2, strict!(unicode::is_normalized)),
+    define_deterministic("pg_unaccent", 1, strict!(unicode::remove_accents)),
+    define_deterministic("pg_levenshtein", 6, strict!(fuzzy_match::measure_edit_distance)),
+    define_deterministic("pg_soundex", 1, strict!(fuzzy_match::call_soundex)),
+    define_deterministic("pg_soundex", 2, strict!(fuzzy_match::call_soundex)),
 ];
 
 /// Decodes an argument that [`Type::get_code`] produced.

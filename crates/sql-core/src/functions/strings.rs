@@ -4,7 +4,6 @@ use std::collections::HashMap;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use sha2::Digest;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::text::{to_lower_case, to_upper_case};
@@ -16,10 +15,10 @@ use crate::types::Type;
 use crate::value::Value;
 
 /// The cost of one byte, in the units of [`Environment::record_work`].
-const BYTE_COST: usize = 8;
+pub(super) const BYTE_COST: usize = 8;
 const BASE64_LINE_LENGTH: usize = 76;
 
-fn get_bytes<'a>(value: &'a Value<'_>) -> &'a [u8] {
+pub(super) fn get_bytes<'a>(value: &'a Value<'_>) -> &'a [u8] {
     match value {
         Value::Text(text) => text.as_bytes(),
         Value::Blob(blob) => blob,
@@ -102,29 +101,6 @@ pub(super) fn create_character(arguments: &[Value<'_>], _: &dyn Environment) -> 
             format!("no character has the number {code}"),
         )
     })
-}
-
-/// `pg_digest(text or bytes, algorithm)`.
-pub(super) fn compute_digest(
-    arguments: &[Value<'_>],
-    environment: &dyn Environment,
-) -> FunctionResult {
-    let bytes = get_bytes(&arguments[0]);
-    environment.record_work(BYTE_COST * bytes.len())?;
-    let digest = match &*format_value(&arguments[1]).to_ascii_lowercase() {
-        "md5" => md5::Md5::digest(bytes).to_vec(),
-        "sha224" => sha2::Sha224::digest(bytes).to_vec(),
-        "sha256" => sha2::Sha256::digest(bytes).to_vec(),
-        "sha384" => sha2::Sha384::digest(bytes).to_vec(),
-        "sha512" => sha2::Sha512::digest(bytes).to_vec(),
-        other => {
-            return Err(create_unsupported_error(
-                &format!("the digest \"{}\"", abbreviate_text(other)),
-                "Use md5 or SHA-2.",
-            ));
-        }
-    };
-    Ok(Value::Blob(digest.into()))
 }
 
 fn create_format_error(format: &str) -> SqlError {

@@ -13,8 +13,9 @@ use crate::value::Value;
 
 /// The extensions that `CREATE EXTENSION` accepts, with their versions. Their functions need no extension.
 #[rustfmt::skip]
-pub const EXTENSIONS: [(&str, &str); 7] = [
-    ("btree_gin", "1.3"), ("btree_gist", "1.7"), ("citext", "1.6"), ("pg_trgm", "1.6"), ("pgcrypto", "1.3"), ("plpgsql", "1.0"), ("uuid-ossp", "1.1"),
+pub const EXTENSIONS: [(&str, &str); 9] = [
+    ("btree_gin", "1.3"), ("btree_gist", "1.7"), ("citext", "1.6"), ("fuzzystrmatch", "1.2"), ("pg_trgm", "1.6"), ("pgcrypto", "1.3"),
+    ("plpgsql", "1.0"), ("unaccent", "1.1"), ("uuid-ossp", "1.1"),
 ];
 
 /// `tenure_catalog(name of the SQL function, argument, ...)`.
@@ -47,6 +48,11 @@ pub(super) fn get_type_property(arguments: &[Value<'_>], _: &dyn Environment) ->
             data_type,
         ) {
             ("char_max_length", Varchar(Some(length)) | Char(Some(length))) => length.into(),
+            ("char_max_length", _)
+                if data_type.is_bit_string() && data_type.get_modifier() >= 0 =>
+            {
+                data_type.get_modifier().into()
+            }
             ("char_octet_length", Varchar(Some(length)) | Char(Some(length))) => {
                 4 * i64::from(length)
             }

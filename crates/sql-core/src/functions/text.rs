@@ -240,6 +240,7 @@ pub(super) fn format_type(arguments: &[Value<'_>], _: &dyn Environment) -> Funct
     Ok(match Type::from_oid(TypeOid(type_oid as u32)) {
         _ if type_oid == 0 => "-".into(),
         Some(Type::Char(_)) if modifier == Some(-1) => "bpchar".into(),
+        Some(Type::BIT) if modifier == Some(-1) => Type::BIT.format_cast_target().into(),
         Some(data_type) => data_type
             .with_modifier(modifier.unwrap_or(-1) as i32)
             .to_string()

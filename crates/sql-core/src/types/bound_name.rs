@@ -4,6 +4,7 @@
 
 use tenure_protocol::statement::TypeOid;
 
+use super::UNBOUNDED_BIT_NAME;
 use super::{FIRST_USER_OID, RecordType, Type};
 
 const PREFIX: &str = "tenure_type_";
@@ -53,6 +54,7 @@ impl Type {
     pub fn format_cast_target(self) -> String {
         match self {
             Self::Char(None) => "bpchar".to_owned(),
+            Self::BIT => UNBOUNDED_BIT_NAME.to_owned(),
             Self::Any => Self::Text.to_string(),
             Self::Array(element) => element.get_type().format_cast_target() + "[]",
             _ => (self.format_bound_name()).unwrap_or_else(|| self.to_string()),

@@ -38,6 +38,9 @@ pub(crate) const RECORD_COLLATION: &str = "pg_fields";
 pub(crate) const NETWORK_COLLATION: &str = "pg_address";
 pub(crate) const CASELESS_COLLATION: &str = "pg_caseless";
 
+/// Without the quotes, the name means `bit(1)`.
+pub const UNBOUNDED_BIT_NAME: &str = "\"bit\"";
+
 const ANY_CODE: i64 = 1;
 const LEGACY_NUMERIC_CODE: i64 = 2;
 /// The code of a user's type is its OID plus one of these. For an array, it is that of the elements plus the third.
@@ -211,6 +214,9 @@ impl Type {
     pub(crate) const CIDR: Self =
         Self::Registered(RegisteredType::new(650, Representation::Network));
     pub const CITEXT: Self = Self::Registered(RegisteredType::new(16000, Representation::Caseless));
+    pub const BIT: Self = Self::Registered(RegisteredType::new(1560, Representation::Bits));
+    pub const VARBIT: Self = Self::Registered(RegisteredType::new(1562, Representation::Bits));
+    pub const CID: Self = Self::Registered(RegisteredType::new(29, Representation::CommandId));
     pub const TID: Self = Self::Registered(RegisteredType::new(27, Representation::RowId));
     pub const REGCLASS: Self = Self::create_object_id(2205);
     pub const REGPROCEDURE: Self = Self::create_object_id(2202);
@@ -397,7 +403,12 @@ impl Type {
         matches!(
             self.get_representation(),
             Some(Representation::Network | Representation::MacAddress | Representation::Caseless)
-        )
+        ) || self.is_bit_string()
+            || self == Self::CID
+    }
+
+    pub fn is_bit_string(self) -> bool {
+        self.get_representation() == Some(Representation::Bits)
     }
 
     /// Returns whether this is one of the `reg*` types.
@@ -420,6 +431,7 @@ impl Type {
             | Self::Timestamp(Some(precision))
             | Self::Timestamptz(Some(precision)) => precision.into(),
             Self::Array(element) => element.modifier,
+            Self::Registered(registered) => registered.modifier,
             _ => -1,
         }
     }
@@ -444,6 +456,12 @@ impl Type {
                 modifier,
                 ..element
             }),
+            Self::Registered(registered) if self.is_bit_string() => {
+                Self::Registered(RegisteredType {
+                    modifier: modifier.max(-1),
+                    ..registered
+                })
+            }
             other => other,
         }
     }
@@ -501,7 +519,7 @@ impl Type {
     /// Returns the SQLite affinity that leaves the stored form unchanged, or `""` for none.
     pub fn get_affinity(self) -> &'static str {
         match self {
-            Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid => "INTEGER",
+            Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid | Self::CID => "INTEGER",
             Self::Float4 | Self::Float8 | Self::Enum(_) => "REAL",
             Self::Bytea => "BLOB",
             Self::LegacyNumeric => "NUMERIC",
@@ -586,6 +604,9 @@ impl fmt::Display for Type {
             | Self::Timestamp(Some(precision))
             | Self::Timestamptz(Some(precision)) => {
                 formatter.write_str(&name.replacen(' ', &format!("({precision}) "), 1))
+            }
+            Self::Registered(it) if it.modifier >= 0 => {
+                write!(formatter, "{name}({})", it.modifier)
             }
             Self::Array(element) => write!(formatter, "{}[]", element.get_type()),
             Self::Any => formatter.write_str("any"),

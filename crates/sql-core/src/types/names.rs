@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::registry::{BUILTIN_TYPES, find_registered_type};
-use super::{NumericModifier, Type, find_column_type, find_type};
+use super::{NumericModifier, Type, UNBOUNDED_BIT_NAME, find_column_type, find_type};
 use crate::errors::{create_type_error, create_unsupported_error};
 
 const MAX_STRING_LENGTH: i64 = 10 << 20;
@@ -28,7 +28,6 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
     ),
     (&["hstore", "ltree"], "Use jsonb or text."),
     (&["money"], "Use numeric."),
-    (&["bit", "varbit", "bit varying"], "Use bigint or bytea."),
     (&["tsvector", "tsquery"], "Use an FTS5 virtual table."),
     (
         &["point", "box", "line", "lseg", "path", "polygon", "circle"],
@@ -98,7 +97,12 @@ impl Type {
             let feature = "an interval type with fields or a precision";
             return Err(create_unsupported_error(feature, "Use plain interval."));
         }
-        let base_type = find_type(name).and_then(Self::from_oid).or_else(|| {
+        let known_type = match name {
+            UNBOUNDED_BIT_NAME => Some(Self::BIT),
+            "bit varying" => Some(Self::VARBIT),
+            _ => find_type(name).and_then(Self::from_oid),
+        };
+        let base_type = known_type.or_else(|| {
             // An array type's own name is that of its elements after an underscore.
             let definition = BUILTIN_TYPES
                 .iter()
@@ -123,7 +127,11 @@ impl Type {
         };
         Ok(match (base_type, modifiers) {
             (Self::Char(_), []) if name != "bpchar" => Self::Char(Some(1)),
+            (Self::BIT, []) if name == "bit" => base_type.with_modifier(1),
             (_, []) => base_type,
+            (Self::BIT | Self::VARBIT, &[length]) => {
+                base_type.with_modifier(check("length", length, 1..=MAX_STRING_LENGTH)? as i32)
+            }
             (Self::Float8, &[bits]) if name == "float" => match check("precision", bits, 1..=53)? {
                 ..=24 => Self::Float4,
                 _ => Self::Float8,

@@ -66,6 +66,8 @@ pub static BUILTIN_TYPES: LazyLock<Vec<TypeDefinition>> = LazyLock::new(|| {
 pub struct RegisteredType {
     pub oid: TypeOid,
     pub representation: Representation,
+    /// The length of a bit string, or -1.
+    pub(super) modifier: i32,
 }
 
 /// How the values of a [`RegisteredType`] are stored.
@@ -85,6 +87,10 @@ pub enum Representation {
     MacAddress,
     /// Text that compares in lower case.
     Caseless,
+    /// Text with the digit 0 or 1 for each bit.
+    Bits,
+    /// An unsigned integer of 32 bits.
+    CommandId,
     /// A rowid, whose text format splits it into a block and an offset.
     RowId,
 }
@@ -100,16 +106,19 @@ impl RegisteredType {
         Self {
             oid: TypeOid(type_oid),
             representation,
+            modifier: -1,
         }
     }
 }
 
 #[rustfmt::skip]
-const REGISTERED_TYPES: [(Representation, &[&str]); 8] = [
+const REGISTERED_TYPES: &[(Representation, &[&str])] = &[
     (Representation::Network, &["inet", "cidr"]),
     (Representation::MacAddress, &["macaddr"]),
     (Representation::Caseless, &["citext"]),
     (Representation::RowId, &["tid"]),
+    (Representation::Bits, &["bit", "varbit"]),
+    (Representation::CommandId, &["cid"]),
     (Representation::Byte, &["char"]),
     (Representation::ObjectId, &[
         "regclass", "regcollation", "regconfig", "regdictionary", "regnamespace", "regoper", "regoperator", "regproc",

@@ -13,11 +13,14 @@ use super::deparse::{deparse_expression, describe_index_column};
 use super::names::Names;
 use super::objects::{
     ColumnEntry, ConstraintBody, ConstraintEntry, FIRST_TYPE_MEMBER_OID, IndexEntry, RelationEntry,
+    StatisticsEntry,
 };
 use crate::schema::definition::{
     Expression, IndexDefinition, KeyOperand, TableDefinition, join_items,
 };
 use crate::schema::format_stored_name;
+
+const EQUAL_NULLS_CLAUSE: &str = " NULLS NOT DISTINCT";
 
 /// A `pg_node_tree` is the JSON of this: each expression's generated text and source, the type that they are assigned
 /// to, and whether they can read columns.
@@ -208,6 +211,12 @@ impl Names<'_> {
             join_items(keys.collect::<Result<Vec<_>, _>>()?),
             format_included_columns(index, table),
         );
+        text.extend(
+            definition
+                .options
+                .has_equal_nulls()
+                .then_some(EQUAL_NULLS_CLAUSE),
+        );
         if let Some(predicate) = &definition.predicate {
             text += &format!(
                 " WHERE {}",
@@ -215,6 +224,52 @@ impl Names<'_> {
             );
         }
         Ok(text)
+    }
+
+    /// Returns the keys of a statistics object: its columns in their order, and then its expressions.
+    pub fn format_statistics_keys(&self, object: &StatisticsEntry) -> Result<String, SqlError> {
+        let table = &self.catalog.relations[object.table_index];
+        let numbers = object.list_column_numbers(self.catalog);
+        let mut keys = Vec::from_iter(
+            numbers
+                .iter()
+                .map(|it| format_name(&table.columns[it - 1].name)),
+        );
+        for expression in object.iter_expressions() {
+            let expression =
+                self.bind_expression(expression, ExpressionScope::Table(table), None)?;
+            keys.push(format_key_expression(
+                &expression,
+                &table.columns,
+                true,
+                self.environment,
+            ));
+        }
+        Ok(join_items(keys))
+    }
+
+    pub fn format_statistics_object(&self, object: &StatisticsEntry) -> Result<String, SqlError> {
+        let (table, definition) = (
+            &self.catalog.relations[object.table_index],
+            &object.definition,
+        );
+        let kinds = &definition.options.statistics_kinds;
+        Ok(format!(
+            "CREATE STATISTICS {}.{}{} ON {} FROM {}",
+            format_name(
+                self.catalog
+                    .find_schema_name(table.schema_oid)
+                    .unwrap_or_default()
+            ),
+            format_name(&definition.name),
+            if kinds.is_empty() {
+                String::new()
+            } else {
+                format!(" ({})", join_items(kinds))
+            },
+            self.format_statistics_keys(object)?,
+            self.format_relation(table),
+        ))
     }
 
     pub fn format_constraint(
@@ -234,7 +289,17 @@ impl Names<'_> {
         };
         let text = match &constraint.body {
             ConstraintBody::PrimaryKey => format!("PRIMARY KEY ({columns}){}", format_included()),
-            ConstraintBody::Unique => format!("UNIQUE ({columns}){}", format_included()),
+            ConstraintBody::Unique => {
+                let index = self.catalog.indexes.find(constraint.index_oid);
+                let has_equal_nulls =
+                    index.is_some_and(|it| it.definition.options.has_equal_nulls());
+                let clause = if has_equal_nulls {
+                    EQUAL_NULLS_CLAUSE
+                } else {
+                    ""
+                };
+                format!("UNIQUE{clause} ({columns}){}", format_included())
+            }
             ConstraintBody::Check(condition) => format!(
                 "CHECK ({}){}",
                 self.format_condition(condition, table, is_pretty)?,

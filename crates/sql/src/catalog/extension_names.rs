@@ -1,16 +1,14 @@
 //! PostgreSQL has the objects of an extension in `public`, which a dump's `search_path` lacks.
 
+use tenure_sql_core::builtins::find_extension;
 use tenure_sql_core::lexer::Lexer;
 
 use super::builtins::OPERATOR_CLASSES;
 use super::names::Names;
 use crate::parse::parse_query;
 
-/// Each with its extension.
-const FUNCTIONS: [(&str, &str); 2] = [("digest", "pgcrypto"), ("uuid_generate_v4", "uuid-ossp")];
-
 pub(super) fn is_extension_function(name: &str) -> bool {
-    FUNCTIONS.iter().any(|it| it.0 == name)
+    find_extension(name).is_some()
 }
 
 /// Returns whether `text` is a query in which the name at `offset` can have no schema, as that of an alias or a common table.
@@ -51,8 +49,8 @@ impl Names<'_> {
                     || next.is_some_and(|it| it.is_string()));
             let is_call = next.is_some_and(|it| it.text == "(")
                 && !follows(&["AS", "WITH", "RECURSIVE", "INDEX", "TRIGGER"])
-                && (FUNCTIONS.iter())
-                    .any(|it| token.matches_text(it.0) && self.has_extension(it.1))
+                && find_extension(&token.text.to_ascii_lowercase())
+                    .is_some_and(|it| self.has_extension(it))
                 && !is_alias(&text, token.start);
             offsets.extend(((is_type || is_call) && !follows(&["."])).then_some(token.start));
             match token.text {

@@ -18,6 +18,7 @@ use super::builtins::{
     TEMP_SCHEMA_OID, find_sqlite_collation,
 };
 use super::deparse::describe_index_column;
+use super::objects::StatisticsEntry;
 use super::objects::*;
 use super::tables::{SYSTEM_TABLES, get_class_oid};
 use super::views::SYSTEM_VIEWS;
@@ -714,6 +715,19 @@ impl Loader<'_> {
         definition: IndexDefinition,
     ) {
         if definition.name == PROVISIONAL_KEY_NAME {
+            return;
+        } else if definition.options.is_statistics_object() {
+            const CLASS: &str = "pg_statistic_ext";
+            let oid = self.register_member(object, EntryKind::Index, &definition.name, CLASS);
+            let table_oid = self.catalog.relations[table_index].oid;
+            self.add_dependency((CLASS, oid), ("pg_class", table_oid), 0, "a");
+            self.catalog.add_routine_calls((CLASS, oid), &object.sql);
+            let entry = StatisticsEntry {
+                oid,
+                table_index,
+                definition,
+            };
+            self.catalog.statistics_objects.insert(oid, entry);
             return;
         }
         let oid = self.register_member(object, EntryKind::Index, &definition.name, "pg_class");

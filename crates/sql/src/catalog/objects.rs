@@ -11,7 +11,7 @@ use crate::routines::trigger::TriggerStub;
 use crate::routines::{RoutineDefinition, StoredRoutine};
 use crate::schema::Namespace;
 use crate::schema::definition::{
-    Expression, ForeignKey, Identity, IndexDefinition, ViewDefinition,
+    Expression, ForeignKey, Identity, IndexDefinition, KeyOperand, ViewDefinition,
 };
 use crate::schema::materialized_views::Materialization;
 
@@ -25,6 +25,7 @@ pub(super) struct Catalog {
     /// Tables, views, indexes and sequences.
     pub relations: ObjectList<RelationEntry>,
     pub indexes: ObjectList<IndexEntry>,
+    pub statistics_objects: ObjectList<StatisticsEntry>,
     pub sequences: ObjectList<SequenceEntry>,
     pub constraints: ObjectList<ConstraintEntry>,
     pub triggers: ObjectList<TriggerEntry>,
@@ -109,6 +110,38 @@ pub(super) struct RelationEntry {
     pub is_unlogged: bool,
     pub view: Option<Box<ViewDefinition>>,
     pub materialization: Option<Materialization>,
+}
+
+pub(super) struct StatisticsEntry {
+    pub oid: u32,
+    pub table_index: usize,
+    pub definition: IndexDefinition,
+}
+
+impl StatisticsEntry {
+    /// In ascending order.
+    pub fn list_column_numbers(&self, catalog: &Catalog) -> Vec<usize> {
+        let names = Vec::from_iter(
+            self.definition
+                .keys
+                .iter()
+                .filter_map(|it| it.get_column_name()),
+        );
+        let columns = catalog.relations[self.table_index].columns.iter().zip(1..);
+        (columns.filter(|(column, _)| names.iter().any(|it| it.text == column.name)))
+            .map(|(_, number)| number)
+            .collect()
+    }
+
+    pub fn iter_expressions(&self) -> impl Iterator<Item = &Expression> {
+        self.definition
+            .keys
+            .iter()
+            .filter_map(|key| match &key.operand {
+                KeyOperand::Expression(expression) => Some(expression),
+                KeyOperand::Column(_) => None,
+            })
+    }
 }
 
 pub(super) struct ColumnEntry {

@@ -10,12 +10,13 @@ use tenure_sql_core::value::Value;
 use super::extension::get_extension_key;
 use super::names::{create_missing_error, find_key_table, find_object, get_relation};
 use super::script::Script;
+use super::statistics_objects::find_statistics;
 use super::types::get_type;
 use crate::schema::definition::{Parser, QualifiedName};
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Schema, join_stored_name, split_stored_name};
 
-const OBJECT_KINDS: [&str; 13] = [
+const OBJECT_KINDS: &[&str] = &[
     "TYPE",
     "DOMAIN",
     "TABLE",
@@ -29,6 +30,7 @@ const OBJECT_KINDS: [&str; 13] = [
     "SCHEMA",
     "DATABASE",
     "EXTENSION",
+    "STATISTICS",
 ];
 
 pub(super) fn set_comment(
@@ -39,7 +41,7 @@ pub(super) fn set_comment(
     if super::is_at_routine(parser) {
         return super::routine::set_routine_comment(parser, script);
     }
-    let kind = (parser.take_phrase(&OBJECT_KINDS)).map_err(|_| {
+    let kind = (parser.take_phrase(OBJECT_KINDS)).map_err(|_| {
         create_unsupported_error("COMMENT on this kind of object", "Remove the statement.")
     })?;
     let mut member = None;
@@ -142,6 +144,8 @@ fn get_key(
         "SEQUENCE" => schema
             .get_sequence(name)
             .map(|it| (it.object, EntryKind::Sequence, it.sequence.name))?,
+        "STATISTICS" => (find_statistics(schema, name, false)?.ok_or_else(create_error))
+            .map(|index| (index.clone(), EntryKind::Index, index.name))?,
         "INDEX" => match find_key_table(schema, name.namespace, &name.name)? {
             Some(table) => (table, EntryKind::Index, name.name.text.clone()),
             None => get_object(ObjectKind::Index)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::builtins::Volatility;
 use tenure_sql_core::datetime::mark_zone_calls;
 use tenure_sql_core::errors::create_unsupported_error;
@@ -117,8 +117,9 @@ pub(super) fn translate_immutable_source(
     kind: SourceKind,
     table: &Relation,
     target: Option<Type>,
-    schema: Schema<'_>,
+    mut schema: Schema<'_>,
 ) -> Result<Type, SqlError> {
+    schema.infers_volatility = schema.get_source().get_cluster_version() >= ClusterVersion(7);
     let translation = translate_source(expression, kind, Some(table), target, schema)?;
     if translation.volatility != Volatility::Immutable {
         let message = "functions in an index or a generated column must be immutable";

@@ -1,11 +1,12 @@
 //! `CREATE INDEX`, `ALTER INDEX` and `DROP INDEX`.
 
-use tenure_protocol::SqlError;
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::lexer::Kind;
 
 use super::dependencies::{create_dependency_error, describe_constraint};
 use super::drop::find_objects;
-use super::names::{NewName, find_key_table, find_object};
+use super::names::{NewName, create_missing_error, find_key_table, find_object};
 use super::script::Script;
 use super::table::TableEditor;
 use crate::schema::definition::{IndexDefinition, Parser, QualifiedName};
@@ -47,20 +48,28 @@ pub(super) fn create_index(
     editor.finish()
 }
 
-pub(super) fn rename_index(
+pub(super) fn alter_index(
     parser: &mut Parser<'_>,
     script: &mut Script<'_>,
 ) -> Result<(), SqlError> {
     let is_optional = parser.accept("IF EXISTS");
     let name = parser.take_qualified_name()?;
-    parser.expect("RENAME TO")?;
-    let new_name = parser.take_new_name()?;
+    let new_name = (parser.accept("RENAME TO").then(|| parser.take_new_name())).transpose()?;
+    // These options affect no result.
+    if new_name.is_none() && parser.accept_any(&["ALTER COLUMN", "ALTER"]) {
+        parser.take_if(|token| token.kind == Kind::Number)?;
+        parser.expect("SET STATISTICS")?;
+        parser.take_option_value()?;
+    } else if new_name.is_none() {
+        parser.skip_storage_clause("SET")?;
+        parser.skip_storage_clause("RESET")?;
+    }
     parser.expect_end()?;
     let object = match find_key_table(script.schema, name.namespace, &name.name)? {
         None => find_object(script.schema, ObjectKind::Index, &name, is_optional)?,
         table => table,
     };
-    let Some(object) = object else {
+    let Some((object, new_name)) = object.zip(new_name) else {
         return Ok(());
     };
     let mut editor = TableEditor::open_by_name(script, &get_table_name(&object))?;
@@ -95,7 +104,15 @@ pub(super) fn drop_indexes(
         let mut editor = TableEditor::open_by_name(script, &table_name)?;
         for object in objects.extract_if(.., |object| get_table_name(object) == table_name) {
             let index = IndexDefinition::parse_stored(&object.sql)?;
-            if index.constraint.is_some() && !index.is_legacy {
+            if index.options.is_statistics_object() && is_optional {
+                continue;
+            } else if index.options.is_statistics_object() {
+                return Err(create_missing_error(
+                    SqlState::UNDEFINED_OBJECT,
+                    "index",
+                    &index.name,
+                ));
+            } else if index.constraint.is_some() && !index.is_legacy {
                 return Err(create_constraint_error(&index.name, &index.table_name));
             }
             editor.drop_index(&index.name.into(), cascades)?;
@@ -105,7 +122,7 @@ pub(super) fn drop_indexes(
     Ok(())
 }
 
-fn get_table_name(object: &StoredObject) -> QualifiedName {
+pub(super) fn get_table_name(object: &StoredObject) -> QualifiedName {
     QualifiedName {
         namespace: Some(object.namespace),
         name: object.table_name.clone().into(),

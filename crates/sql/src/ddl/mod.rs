@@ -28,6 +28,7 @@ mod routine;
 mod schemas;
 mod script;
 mod sequence;
+mod statistics_objects;
 pub(crate) mod table;
 mod trigger;
 mod types;
@@ -111,6 +112,15 @@ fn build_script<'a>(parser: &mut Parser<'_>, schema: Schema<'a>) -> Result<Scrip
         "DROP" if parser.accept("SEQUENCE") => sequence::drop_sequences(parser, &mut script),
         "CREATE" if parser.accept("EXTENSION") => extension::create_extension(parser, &mut script),
         "DROP" if parser.accept("EXTENSION") => extension::drop_extensions(parser, &mut script),
+        "CREATE" if parser.accept("STATISTICS") => {
+            statistics_objects::create_statistics(parser, &mut script)
+        }
+        "ALTER" if parser.accept("STATISTICS") => {
+            statistics_objects::alter_statistics(parser, &mut script)
+        }
+        "DROP" if parser.accept("STATISTICS") => {
+            statistics_objects::drop_statistics(parser, &mut script)
+        }
         "CREATE" if parser.accept("TYPE") => types::create_type(parser, &mut script),
         "CREATE" if parser.accept("DOMAIN") => types::create_domain(parser, &mut script),
         "ALTER" if let Ok(kind) = parser.take_phrase(&["TYPE", "DOMAIN"]) => {
@@ -139,7 +149,7 @@ fn build_script<'a>(parser: &mut Parser<'_>, schema: Schema<'a>) -> Result<Scrip
         "ALTER" if parser.accept("DATABASE TENURE_MIGRATE") => {
             migration::add_step(parser, &mut script)
         }
-        "ALTER" if parser.accept("INDEX") => index::rename_index(parser, &mut script),
+        "ALTER" if parser.accept("INDEX") => index::alter_index(parser, &mut script),
         "ALTER" if parser.accept("VIEW") => view::alter_view(parser, &mut script),
         "ALTER" => table::alter_table(parser, &mut script),
         "DROP" => drop::drop_objects(parser, &mut script),

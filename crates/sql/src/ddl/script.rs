@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, HashSet};
 
 use tenure_protocol::statement::TypeOid;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::errors::render_error;
+use tenure_sql_core::functions::VERSION_7_FUNCTIONS;
 use tenure_sql_core::lexer::{Lexer, Token};
 use tenure_sql_core::quoting::{quote_string, unquote_text};
 use tenure_sql_core::routines::calls::iter_routine_ids;
@@ -19,6 +20,7 @@ use super::pending_schema::PendingSchema;
 use super::trigger::refresh_inserting_triggers;
 use super::verification::EditedTable;
 use crate::bound_names::{BOUND_NAME_PREFIX, iter_bound_names};
+use crate::row_source::MANY_CALLS_TABLE;
 use crate::schema::definition::{
     Constraint, ConstraintKind, Expression, Marker, Placeholder, TableDefinition,
 };
@@ -183,12 +185,26 @@ impl<'a> Script<'a> {
         }
         self.add_catalog_updates()?;
         self.verify_bound_names()?;
+        self.check_function_versions()?;
         self.statements.append(&mut self.final_statements);
         // The engine would send the client the columns of a validation that is the only statement.
         if matches!(&self.statements[..], [statement] if statement.starts_with("SELECT")) {
             self.statements.push("SELECT 1".to_owned());
         }
         Ok(self.statements)
+    }
+
+    /// Fails if a definition would call a function that a node of the cluster may lack.
+    fn check_function_versions(&self) -> Result<(), SqlError> {
+        if self.schema.get_source().get_cluster_version() >= ClusterVersion(7) {
+            return Ok(());
+        }
+        let names = VERSION_7_FUNCTIONS.iter().map(|it| it.name);
+        let mut calls = names.chain([MANY_CALLS_TABLE]).map(|it| format!("{it}("));
+        match calls.any(|call| self.statements.iter().any(|it| it.contains(&call))) {
+            true => (self.schema).require_version(ClusterVersion(7), "a call in this definition"),
+            false => Ok(()),
+        }
     }
 
     /// Fails the statement if it drops or renames a relation that a remaining `regclass` literal names.

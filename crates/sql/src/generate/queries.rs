@@ -8,7 +8,7 @@ use tenure_sql_core::types::Type;
 
 use super::{Generator, append_clause, format_derived_name, join_list};
 use crate::resolve::is_late_input;
-use crate::row_source::{SELECT_LIST_SOURCE, choose_row_source};
+use crate::row_source::{MAX_ADDED_ARGUMENT_COUNT, SELECT_LIST_SOURCE, choose_row_source};
 use crate::schema::stored_catalog;
 use crate::tree::{
     ColumnReference, CommonTable, Expression, ExpressionKind, FromItem, IndexHint, JoinKind,
@@ -265,7 +265,14 @@ impl Generator<'_> {
             }
             Origin::Elements(arrays) => self.render_elements(arrays),
             Origin::Rows(arguments) => {
-                let table = choose_row_source(self.sources[source].relation.columns.len());
+                let count_arguments = |call: &Expression| match call.kind {
+                    ExpressionKind::Call(_) => call.operands.len() + MAX_ADDED_ARGUMENT_COUNT,
+                    _ => call.operands.len(),
+                };
+                let table = choose_row_source(
+                    self.sources[source].relation.columns.len(),
+                    arguments.iter().map(count_arguments).sum(),
+                );
                 let call = format!("{table}({})", self.render_list(arguments));
                 let is_correlated = arguments.iter().any(|it| {
                     it.contains(|part| {

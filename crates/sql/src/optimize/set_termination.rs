@@ -30,6 +30,7 @@ pub(crate) struct OuterClauses {
     is_distinct: bool,
     order: Vec<SortKey>,
     offset: Option<Expression>,
+    limit: Option<Expression>,
 }
 
 /// Returns whether PostgreSQL computes an output with a side effect in the same step as the calls of `source`.
@@ -106,6 +107,7 @@ impl Resolver<'_> {
             is_distinct,
             order: Vec::from_iter(query.order.extract_if(.., |_| is_distinct)),
             offset: query.offset.take(),
+            limit: query.limit.take(),
         })
     }
 
@@ -146,6 +148,7 @@ impl Resolver<'_> {
         Ok(Query {
             order: clauses.order,
             offset: clauses.offset,
+            limit: clauses.limit,
             ..Query::from_select(select, columns)
         })
     }

@@ -213,6 +213,12 @@ impl Dialect for UnionDialect {
         left: &Expr,
         _precedence: u8,
     ) -> Option<Result<Expr, ParserError>> {
+        // `sqlparser` would take these words for the right operand of SQLite's `IS`.
+        if is_at_normalization_test(parser) {
+            parser.advance_token();
+            let result = self.charge_work(parser.index() / 16);
+            return Some(result.and_then(|()| parser.parse_unicode_is_normalized(left.clone())));
+        }
         for (keyword, op) in [
             (Keyword::GLOB, BinaryOperator::Glob),
             (Keyword::MATCH, BinaryOperator::Match),
@@ -266,6 +272,14 @@ fn starts_set_operation(parser: &Parser<'_>) -> bool {
         super::gaps::get_keyword(parser.token_at(index)),
         Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT
     )
+}
+
+fn is_at_normalization_test(parser: &Parser<'_>) -> bool {
+    use Keyword::{IS, NFC, NFD, NFKC, NFKD, NORMALIZED, NOT};
+    let mut keywords =
+        (0..4).map(|index| super::gaps::get_keyword(parser.peek_nth_token_ref(index)));
+    keywords.next() == Some(IS)
+        && keywords.find(|it| !matches!(it, NOT | NFC | NFD | NFKC | NFKD)) == Some(NORMALIZED)
 }
 
 /// Returns whether both dialects reserve `keyword`, which `sqlparser` would accept as a column.

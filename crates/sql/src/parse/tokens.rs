@@ -207,7 +207,8 @@ impl Tokenizer<'_> {
             return Ok(Token::NationalStringLiteral(value));
         }
         if gap.is_empty() && previous.matches_text("B") {
-            return Err(create_unsupported_error("a bit string", "Use an integer."));
+            self.tokens.pop();
+            return Ok(Token::SingleQuotedByteStringLiteral(value));
         }
         // A line break joins two strings into one.
         if previous.is_string()

@@ -5,9 +5,9 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::errors::create_syntax_error;
 use tenure_sql_core::token_stream::TokenCursor;
 use tenure_sql_core::type_syntax::TypeSyntax;
-use tenure_sql_core::types::{Type, find_type, is_extension_type};
+use tenure_sql_core::types::{Type, UNBOUNDED_BIT_NAME, find_type, is_extension_type};
 
-/// Returns the name with its modifiers, in lower case and without its schema. Only `"char"` keeps quotes.
+/// Returns the name with its modifiers, in lower case and without its schema. Only `"char"` and `"bit"` keep quotes.
 fn format_type_name(data_type: &ast::DataType) -> String {
     let text = data_type.to_string().to_ascii_lowercase();
     let unquoted = text.replace('"', "");
@@ -19,6 +19,7 @@ fn format_type_name(data_type: &ast::DataType) -> String {
         .unwrap_or(&unquoted);
     match name {
         "char" | "char[]" if name != text => name.replace("char", "\"char\""),
+        "bit" | "bit[]" if name != text => name.replace("bit", UNBOUNDED_BIT_NAME),
         _ => {
             let name = (name
                 .strip_prefix('n')
@@ -51,7 +52,9 @@ pub(crate) fn resolve_builtin_type(data_type: &ast::DataType) -> Result<Type, Sq
 }
 
 fn parse_type_name(text: &str) -> Result<Type, SqlError> {
-    if let Some(data_type) = Type::from_catalog_name(text) {
+    if let Some(data_type) =
+        Type::from_catalog_name(text).filter(|it| it.get_element_oid() != Type::BIT.get_oid())
+    {
         return Ok(data_type);
     }
     let (head, rest) = text.split_once('(').unwrap_or((text, ")"));

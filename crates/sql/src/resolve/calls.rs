@@ -15,7 +15,7 @@ use tenure_sql_core::value::Value;
 
 use super::coercion::{check_comparable, list_types};
 use super::domains::{find_common_domain, find_result_domain};
-use super::expressions::refuse_expression;
+use super::expressions::{find_cast_string, is_keyword, refuse_expression};
 use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::select::split_outputs;
 use super::{Resolver, Result, RoutineScope, fail, refuse};
@@ -71,6 +71,9 @@ impl Resolver<'_> {
             return self.resolve_raise(&sources);
         } else if let ("nextval", [source], true) = (&*name, &sources[..], self.is_default) {
             return self.resolve_default_next_value(source);
+        }
+        if let Some(value) = self.resolve_named_rules(&name, &sources)? {
+            return Ok(value);
         }
         // PostgreSQL has this cast only in quotes or with its schema. The bare name is SQLite's function.
         if let ("time", [source]) = (&*name, &sources[..])
@@ -217,6 +220,28 @@ impl Resolver<'_> {
             }
             (false, _) => value.with_domain(domain_oid),
         })
+    }
+
+    /// Resolves `normalize(text, form)` and `unaccent(dictionary, text)`, whose other argument is no value.
+    fn resolve_named_rules(&mut self, name: &str, sources: &[&Expr]) -> Result<Option<Expression>> {
+        let arguments = match (name, sources) {
+            ("normalize", [text, Expr::Identifier(form)])
+                if ["NFC", "NFD", "NFKC", "NFKD"]
+                    .iter()
+                    .any(|it| is_keyword(form, it)) =>
+            {
+                vec![
+                    self.resolve_expression(text)?,
+                    Expression::from_text(form.value.clone()),
+                ]
+            }
+            ("unaccent", [dictionary, text]) => match find_cast_string(dictionary) {
+                Some("unaccent" | "public.unaccent") => self.resolve_each([*text])?,
+                _ => return refuse("unaccent with this dictionary", "Omit the first argument."),
+            },
+            _ => return Ok(None),
+        };
+        self.call_function(name, arguments).map(Some)
     }
 
     /// Returns whether the source is that of a definition, in which `json_array` is SQLite's function. No new one has it.
@@ -470,6 +495,17 @@ impl Resolver<'_> {
                     "extract",
                     vec![Expression::from_text(field), self.resolve_expression(expr)?],
                 )
+            }
+            Expr::IsNormalized {
+                expr,
+                form,
+                negated,
+            } => {
+                let mut arguments = self.resolve_each([&**expr])?;
+                arguments.extend(form.map(|it| Expression::from_text(it.to_string())));
+                return Ok(self
+                    .call_function("is_normalized", arguments)?
+                    .negate_if(*negated));
             }
             Expr::Position { expr, r#in } => ("position", self.resolve_each([&**r#in, expr])?),
             Expr::Overlay {

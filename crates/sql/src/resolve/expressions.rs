@@ -109,6 +109,10 @@ impl Resolver<'_> {
                 let literal = self.resolve_literal(&typed.value.value)?;
                 self.coerce_expression(literal, Type::Char(None))
             }
+            Expr::TypedString(typed) if typed.data_type == ast::DataType::Bit(None) => {
+                let literal = self.resolve_literal(&typed.value.value)?;
+                self.coerce_expression(literal, self.schema.check_type_version(Type::BIT)?)
+            }
             Expr::TypedString(typed) => {
                 self.resolve_cast(&Expr::Value(typed.value.clone()), &typed.data_type)
             }
@@ -249,6 +253,10 @@ impl Resolver<'_> {
             ast::Value::NationalStringLiteral(text) => (text.clone().into(), Type::Char(None)),
             ast::Value::HexStringLiteral(digits) if let Ok(bytes) = hex::decode(digits) => {
                 (Value::Blob(bytes.into()), Type::Bytea)
+            }
+            ast::Value::SingleQuotedByteStringLiteral(digits) => {
+                let text = Expression::from_constant(format!("b{digits}").into(), Type::Unknown);
+                return self.coerce_expression(text, self.schema.check_type_version(Type::BIT)?);
             }
             ast::Value::Boolean(flag) => ((*flag).into(), Type::Bool),
             ast::Value::Null => (Value::Null, Type::Unknown),
@@ -501,6 +509,17 @@ fn find_all_operand(pattern: &Expr) -> Option<&Expr> {
 /// Returns whether `name` calls a function without parentheses, although `sqlparser` takes it for a column.
 fn is_keyword_function(name: &ast::Ident) -> bool {
     is_keyword(name, "current_schema") || is_keyword(name, "current_role")
+}
+
+/// Returns the string literal that `source` is, under any number of casts.
+pub(super) fn find_cast_string(source: &Expr) -> Option<&str> {
+    match strip_parentheses(source) {
+        Expr::Cast { expr, .. } => find_cast_string(expr),
+        Expr::Value(literal) if let ast::Value::SingleQuotedString(text) = &literal.value => {
+            Some(text)
+        }
+        _ => None,
+    }
 }
 
 pub(super) fn is_keyword(identifier: &ast::Ident, keyword: &str) -> bool {

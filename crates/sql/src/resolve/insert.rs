@@ -19,6 +19,7 @@ use super::queries::check_row_lengths;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
 use crate::parse::{self, ConflictTarget, fold_identifier, strip_parentheses};
+use crate::schema::definition::KeyOperand;
 use crate::schema::{Generation, Relation, matches_name};
 use crate::tree::{
     Action, Assignment, ColumnReference, Expression, ExpressionKind, Query, QueryBody, SourceId,
@@ -234,7 +235,12 @@ impl Resolver<'_> {
             let table = resolver.add_source(relation, None, false);
             resolver.expose_source(table, Some(name), alias.is_some())?;
             resolver.set_clause(Clause::Scalar("ON CONFLICT"));
-            resolver.run_without_log(|it| it.resolve_conflict_target(&source.target, table))
+            let (keys, predicate) =
+                resolver.run_without_log(|it| it.resolve_conflict_target(&source.target, table))?;
+            Ok((
+                resolver.substitute_nulls(table, keys, predicate.is_some())?,
+                predicate,
+            ))
         })?;
         let read_start = self.read_relations.len();
         let assignments = self.resolve_assignments(target, &source.assignments)?;
@@ -261,6 +267,46 @@ impl Resolver<'_> {
             assignments,
             filter,
         })
+    }
+
+    /// Gives the conflict target `keys` the stored form of an index with `NULLS NOT DISTINCT`, if one has them.
+    fn substitute_nulls(
+        &self,
+        table: SourceId,
+        keys: Vec<Expression>,
+        has_predicate: bool,
+    ) -> Result<Vec<Expression>> {
+        let relation = &self.sources[table].relation;
+        let indexes = (relation.unique_keys.iter())
+            .filter(|it| has_predicate || it.predicate_sql.is_none())
+            .map(|it| &it.equal_null_keys);
+        for operands in indexes.filter(|it| it.len() == keys.len()) {
+            let mut stored_keys = Vec::new();
+            for key in &keys {
+                let sql = self.generate_sql(|it| it.render_unconverted(key))?;
+                let is_match = |operand: &KeyOperand| match (operand, key.as_column()) {
+                    (KeyOperand::Column(name), Some(column)) => relation.columns[column.index]
+                        .get_stored_name()
+                        .eq_ignore_ascii_case(name),
+                    (KeyOperand::Expression(stored), _) => {
+                        stored.sql == sql || stored.sql == key.data_type.collate(sql.clone())
+                    }
+                    (KeyOperand::Column(_), None) => false,
+                };
+                stored_keys.extend((operands.iter().find(|it| is_match(&it.0))).map(
+                    |(_, substitute)| match substitute {
+                        Some(it) => {
+                            Expression::from_syntax(it.get_syntax(), [key.clone()], key.data_type)
+                        }
+                        None => key.clone(),
+                    },
+                ));
+            }
+            if stored_keys.len() == keys.len() {
+                return Ok(stored_keys);
+            }
+        }
+        Ok(keys)
     }
 
     /// Returns whether a stored row can have another `key` than the row that the statement supplied.

@@ -354,8 +354,11 @@ impl Resolver<'_> {
 
     fn search_array(&mut self, subject: Expression, array: Expression) -> Result<Expression> {
         let (array, element_type) = self.convert_to_candidates(subject.data_type, array)?;
-        if self.stored_in.is_none()
-            && array.is_volatile()
+        let is_per_row = match self.is_table_expression {
+            true => array.as_constant().is_none() && !array.is_volatile() && !subject.is_volatile(),
+            false => self.stored_in.is_none() && array.is_volatile(),
+        };
+        if is_per_row
             && !array.has_subquery()
             && let Ok(common_type) = find_common_type("ANY", &[subject.data_type, element_type])
             && common_type != Type::Any
@@ -422,12 +425,35 @@ impl Resolver<'_> {
         subject: Expression,
         array: Expression,
     ) -> Result<Expression> {
-        let value = Expression::from_syntax(&["tenure_operand(0)"], [], subject.data_type);
-        let elements = Expression::from_syntax(&["tenure_operand(1)"], [], array.data_type);
+        let [value, elements] = match self.is_table_expression {
+            true => [
+                self.copy_expression(&subject)?,
+                self.copy_expression(&array)?,
+            ],
+            false => [
+                Expression::from_syntax(&["tenure_operand(0)"], [], subject.data_type),
+                Expression::from_syntax(&["tenure_operand(1)"], [], array.data_type),
+            ],
+        };
         let singleton = self.create_array(vec![value], subject.data_type)?;
-        let has_value = self.call_operator("@>", vec![elements.clone(), singleton])?;
+        let [first, second] = [
+            self.copy_expression(&elements)?,
+            self.copy_expression(&elements)?,
+        ];
+        let has_value = self.call_operator("@>", vec![elements, singleton])?;
         // An array contains itself unless it has a NULL.
-        let has_no_null = self.call_operator("@>", vec![elements.clone(), elements])?;
+        let has_no_null = self.call_operator("@>", vec![first, second])?;
+        if self.is_table_expression {
+            let syntax = &[
+                "CASE WHEN ",
+                " THEN 1 WHEN length(",
+                ") = 2 OR ",
+                " IS NOT NULL AND ",
+                " THEN 0 END",
+            ];
+            let operands = [has_value, array, subject, has_no_null];
+            return Ok(Expression::from_syntax(syntax, operands, Type::Bool));
+        }
         let syntax = &[
             "tenure_bind(",
             ", ",

@@ -9,6 +9,7 @@ mod arrays;
 mod ascii_collation;
 mod assignments;
 mod bindings;
+mod body_volatility;
 pub(crate) mod calls;
 mod casts;
 mod changes;
@@ -129,6 +130,8 @@ pub(crate) struct Resolver<'a> {
     pub has_aliased_whole_row: bool,
     /// The expression is a default.
     pub is_default: bool,
+    /// The source is a default, a check, a generated column or a part of an index, where SQLite allows no subquery.
+    pub is_table_expression: bool,
     /// The text is a part of a routine whose names PostgreSQL binds at its creation.
     pub binds_object_names: bool,
     /// If present, collects what the names denote.
@@ -197,6 +200,7 @@ impl<'a> Resolver<'a> {
             window_filters: WindowFilters::default(),
             has_aliased_whole_row: false,
             is_default: false,
+            is_table_expression: false,
             binds_object_names: schema.binds_object_names,
             bindings: None,
             name_log: None,

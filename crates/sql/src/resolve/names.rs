@@ -101,6 +101,7 @@ fn find_own_name(source: &Expr) -> Option<String> {
         Expr::Extract { .. } => "extract",
         Expr::Position { .. } => "position",
         Expr::Overlay { .. } => "overlay",
+        Expr::IsNormalized { negated: false, .. } => "is_normalized",
         Expr::Substring {
             shorthand: true, ..
         } => "substr",

@@ -169,6 +169,7 @@ impl Resolver<'_> {
             self.omit_repeated_sort(&mut query, is_result_query);
         }
         let has_offset_query = query.offset.as_ref().is_some_and(Expression::has_subquery);
+        let has_limit_query = query.limit.as_ref().is_some_and(Expression::has_subquery);
         let outer_clauses = self.mark_end_rows(&mut query);
         // SQLite allows the recursive reference only in the outermost query of its term.
         let is_recursive = self.has_unfinished_recursion() && reads_common_table(&query);
@@ -184,7 +185,8 @@ impl Resolver<'_> {
         }
         // A subquery of an outer query may read them too.
         let has_outer_subquery = late_outputs.as_ref().is_some_and(|it| it.has_subquery())
-            || has_offset_query && (late_outputs.is_some() || outer_clauses.is_some());
+            || has_offset_query && (late_outputs.is_some() || outer_clauses.is_some())
+            || has_limit_query && outer_clauses.is_some();
         if !has_outer_subquery {
             query.common_tables.append(&mut common_tables);
         }

@@ -282,8 +282,28 @@ fn creates_address(part: &Expression) -> bool {
             ExpressionKind::Column(_) | ExpressionKind::Output(_) | ExpressionKind::Subquery(_) => {
                 false
             }
+            ExpressionKind::Call(routine)
+                if routine.is_call_of("pg_cast") && is_address_text(&part.operands[0]) =>
+            {
+                false
+            }
             _ => !has_address_operand && find_rowid(part).is_none(),
         }
+}
+
+/// Returns whether `value` is the text of one of the statement's own `ctid` values, as in `min(ctid::text)`.
+fn is_address_text(value: &Expression) -> bool {
+    match (&value.kind, &value.operands[..]) {
+        (ExpressionKind::Aggregate(call), [text]) => {
+            ["min", "max"].iter().any(|it| call.routine.is_call_of(it)) && is_address_text(text)
+        }
+        (ExpressionKind::Call(routine), [address]) => {
+            routine.is_call_of("pg_cast")
+                && value.data_type == Type::Text
+                && find_rowid(address).is_some()
+        }
+        _ => false,
+    }
 }
 
 /// Returns the first `tid` among the fields of a row value, and any other expression itself.

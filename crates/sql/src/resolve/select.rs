@@ -85,9 +85,17 @@ impl Resolver<'_> {
             matches!(item, SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }
                 if matches!(expr, Expr::CompoundFieldAccess { root, .. } if matches!(strip_parentheses(root), Expr::Function(_))))
         });
-        // A cursor could not apply a limit to the other rows before its fetches make the calls.
+        // A cursor could not apply a limit to the other rows before its fetches call the stored routines.
         let allows_end_rows = match &distinct_keys {
-            None => !has_limit,
+            None => {
+                let calls_routine = |it: &Expression| {
+                    it.contains(
+                        |part| matches!(&part.kind, ExpressionKind::Call(it) if it.is_stored),
+                    )
+                };
+                !has_limit
+                    || order.is_empty() && !is_distinct && !select.outputs.iter().any(calls_routine)
+            }
             // Without `ORDER BY`, PostgreSQL computes the select list for all rows first.
             Some(keys) => {
                 order.is_empty()

@@ -1,38 +1,40 @@
 //! Sequences in a column's default, and in a `FROM` clause.
 
 use sqlparser::ast::{self, Expr};
-use tenure_sql_core::builtins::{Routine, Volatility};
+use tenure_sql_core::builtins::{CastContext, Routine, Volatility};
 use tenure_sql_core::identifier::Identifier;
 use tenure_sql_core::quoting::{quote_name, quote_string};
 use tenure_sql_core::search_path::PUBLIC_SCHEMA;
-use tenure_sql_core::sequence_calls::DEFAULT_VALUE_FUNCTION;
+use tenure_sql_core::sequence_calls::{DEFAULT_VALUE_FUNCTION, TARGET_LOOKUP};
 use tenure_sql_core::types::Type;
 
+use super::expressions::find_cast_string;
 use super::{Resolver, Result, refuse};
 use crate::parse::strip_parentheses;
 use crate::schema::definition::{Identity, Parser};
 use crate::schema::{Namespace, split_stored_name};
 use crate::tree::{Expression, Query};
 
+fn has_text_cast(source: &Expr) -> bool {
+    matches!(strip_parentheses(source), Expr::Cast { expr, data_type, .. }
+        if matches!(data_type, ast::DataType::Text | ast::DataType::Varchar(_) | ast::DataType::CharacterVarying(_))
+            || has_text_cast(expr))
+}
+
 impl Resolver<'_> {
     /// The call has the sequence's options, so that it needs no catalog. `ALTER SEQUENCE` replaces them.
-    pub(super) fn resolve_default_next_value(&mut self, mut argument: &Expr) -> Result<Expression> {
-        while let Expr::Cast { expr, .. } = strip_parentheses(argument) {
-            argument = expr;
-        }
-        let Expr::Value(ast::ValueWithSpan {
-            value: ast::Value::SingleQuotedString(name),
-            ..
-        }) = strip_parentheses(argument)
-        else {
-            return refuse(
-                "a computed name of a sequence in a default",
-                "Use a string literal.",
-            );
+    pub(super) fn resolve_default_next_value(&mut self, argument: &Expr) -> Result<Expression> {
+        let Some(name) = find_cast_string(argument) else {
+            return self.look_up_next_value(argument);
         };
-        let stored = self
-            .schema
-            .get_sequence(&Parser::for_session(name, self.schema).take_qualified_name()?)?;
+        let name = Parser::for_session(name, self.schema).take_qualified_name()?;
+        // PostgreSQL does not bind such a name at all.
+        if has_text_cast(argument)
+            && (self.schema.find_sequence(&name)?).is_none_or(|it| it.sequence.counter.is_none())
+        {
+            return self.look_up_next_value(argument);
+        }
+        let stored = self.schema.get_sequence(&name)?;
         let Some(target) = stored
             .find_target()
             .filter(|_| stored.sequence.counter.is_some())
@@ -42,16 +44,26 @@ impl Resolver<'_> {
                 "Run ALTER SEQUENCE ... OWNED BY NONE first.",
             );
         };
-        let mut routine = Routine::new(
-            vec![Type::Text],
-            Type::Int8,
-            format!("{DEFAULT_VALUE_FUNCTION}({{0}})"),
-        );
+        let target = Expression::from_text(target.encode_argument());
+        self.call_default_function("{0}", target)
+    }
+
+    /// Returns a call that finds the sequence `argument` for each row.
+    fn look_up_next_value(&mut self, argument: &Expr) -> Result<Expression> {
+        let name = self.resolve_expression(argument)?;
+        let name = self.cast_expression(name, Type::REGCLASS, CastContext::Implicit)?;
+        self.call_default_function(&format!("{TARGET_LOOKUP}, {{0}})"), name)
+    }
+
+    fn call_default_function(
+        &mut self,
+        target_template: &str,
+        operand: Expression,
+    ) -> Result<Expression> {
+        let template = format!("{DEFAULT_VALUE_FUNCTION}({target_template})");
+        let mut routine = Routine::new(vec![operand.data_type], Type::Int8, template);
         routine.volatility = Volatility::Volatile;
-        self.create_call(
-            routine,
-            vec![Expression::from_text(target.encode_argument())],
-        )
+        self.create_call(routine, vec![operand])
     }
 
     /// Returns the query for the one row of a sequence.

@@ -14,12 +14,12 @@ use super::joins::create_cross_join;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
 use crate::optimize::set_termination::{EndRows, needs_end_rows};
-use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT, SELECT_LIST_SOURCE};
+use crate::row_source::{
+    MAX_ADDED_ARGUMENT_COUNT, ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT,
+    SELECT_LIST_SOURCE,
+};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey, SourceId};
-
-/// A call passes at most this many arguments besides its own.
-const MAX_ADDED_ARGUMENT_COUNT: usize = 3;
 
 /// The calls in one select list. They form one source, since PostgreSQL reads their rows side by side.
 #[derive(Default)]

@@ -56,6 +56,7 @@ impl Resolver<'_> {
         {
             id += &format!(" || '{ASCII_COLLATION_SUFFIX}'");
         }
+        let volatility = self.infer_volatility(definition)?;
         let types = Vec::from_iter(definition.iter_inputs().map(|it| it.data_type));
         let (count, arguments) = (
             types.len(),
@@ -64,10 +65,7 @@ impl Resolver<'_> {
         let (kind, template) = match delivery {
             Delivery::Value => (
                 RoutineKind::Scalar,
-                format!(
-                    "{}({id}{arguments})",
-                    get_call_function(definition.volatility)
-                ),
+                format!("{}({id}{arguments})", get_call_function(volatility)),
             ),
             Delivery::Values => (
                 RoutineKind::Set,
@@ -83,7 +81,7 @@ impl Resolver<'_> {
             _ => definition.result.get_type(),
         };
         self.nested.has_call = true;
-        if definition.volatility == Volatility::Volatile {
+        if volatility == Volatility::Volatile {
             self.nested.has_volatile_call = true;
         }
         // PostgreSQL lets any function use a sequence, and such a statement must run like a write.
@@ -91,7 +89,7 @@ impl Resolver<'_> {
             || Lexer::new(&definition.body)
                 .any(|it| it.is_any(&["nextval", "setval", "currval", "lastval"]));
         let mut routine = Routine::new(types, result_type, template);
-        (routine.kind, routine.volatility, routine.is_stored) = (kind, definition.volatility, true);
+        (routine.kind, routine.volatility, routine.is_stored) = (kind, volatility, true);
         routine.body_access = Some(definition.classify_data_access());
         Ok(routine)
     }

@@ -184,6 +184,8 @@ pub struct Schema<'a> {
     pub(crate) search_path: &'a SearchPath,
     /// The execution has another path than `search_path`, which `regclass` literals must not follow.
     pub(crate) binds_object_names: bool,
+    /// A SQL function whose body is one immutable expression counts as immutable, whatever it declares.
+    pub(crate) infers_volatility: bool,
     pub(crate) table_query_scope: Option<&'a TableQueryScope<'a>>,
     /// How deeply the inference of a legacy view's types is nested.
     pub(crate) inference_depth: usize,
@@ -276,6 +278,7 @@ impl<'a> Schema<'a> {
             searches_temp: true,
             search_path: &DEFAULT_SEARCH_PATH,
             binds_object_names: false,
+            infers_volatility: false,
             table_query_scope: None,
             inference_depth: 0,
         }

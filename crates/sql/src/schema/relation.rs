@@ -10,8 +10,8 @@ use tenure_sql_core::quoting::quote_name;
 use tenure_sql_core::types::{Type, get_array_domain};
 
 use super::definition::{
-    ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, Rename,
-    TableDefinition, has_case_call,
+    ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, KeyOperand, NullSubstitute,
+    PROVISIONAL_KEY_NAME, Rename, TableDefinition, has_case_call,
 };
 use super::materialized_views::Materialization;
 use super::{Namespace, StoredColumn, matches_name, split_stored_name};
@@ -127,6 +127,8 @@ pub struct UniqueKey {
     pub translations: Vec<(String, String)>,
     /// What follows `ON CONFLICT` to name this key in SQLite.
     pub target_sql: String,
+    /// Empty without `NULLS NOT DISTINCT`.
+    pub(crate) equal_null_keys: Vec<(KeyOperand, Option<NullSubstitute>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -276,6 +278,10 @@ impl Relation {
                 .filter_map(|it| Some((it.source.take()?, std::mem::take(&mut it.sql))))
                 .collect(),
             target_sql: index.render_target(),
+            equal_null_keys: Vec::from_iter(
+                (index.keys.iter().zip(&index.options.null_substitutes))
+                    .map(|(key, substitute)| (key.operand.clone(), substitute.clone())),
+            ),
         };
         let find_column = |key: &IndexKey| {
             Some(IndexColumn {
@@ -333,7 +339,15 @@ impl Relation {
             is_legacy: table.is_legacy,
             ignores_case: table.ignores_case,
             indexes: (indexes.clone().filter(|index| index.predicate.is_none()))
-                .map(|index| index.keys.iter().map_while(find_column).collect())
+                .filter(|index| !index.options.is_statistics_object())
+                .map(|index| {
+                    let keys = index.keys.iter().enumerate();
+                    (keys.take_while(|(position, _)| {
+                        index.options.find_null_substitute(*position).is_none()
+                    }))
+                    .map_while(|(_, key)| find_column(key))
+                    .collect()
+                })
                 .collect(),
             unique_keys,
             translated_expressions,

@@ -133,10 +133,9 @@ impl Schema<'_> {
             let tokens = Vec::from_iter(Lexer::for_stored(
                 column.default_sql.as_deref().unwrap_or_default(),
             ));
-            for [_, _, argument] in tokens
-                .array_windows()
-                .filter(|[name, _, _]| name.text == DEFAULT_VALUE_FUNCTION)
-            {
+            for [_, _, argument] in tokens.array_windows().filter(|[name, _, argument]| {
+                name.text == DEFAULT_VALUE_FUNCTION && argument.is_string()
+            }) {
                 let target =
                     SequenceTarget::decode_argument(unquote_text(argument.text).as_bytes())?;
                 let counter = QualifiedName::new(None, target.table.clone().into());

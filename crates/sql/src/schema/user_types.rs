@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use sqlparser::ast;
+use tenure_protocol::ClusterVersion;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::identifier::Identifier;
@@ -260,8 +261,17 @@ impl<'a> Schema<'a> {
             Some(syntax) if let Some(user_type) = self.find_user_type(&syntax.path)? => {
                 user_type.apply_syntax(&syntax)
             }
-            _ => resolve_builtin_type(data_type),
+            _ => self.check_type_version(resolve_builtin_type(data_type)?),
         }
+    }
+
+    /// Returns `data_type`, unless a node of the cluster may lack it.
+    pub(crate) fn check_type_version(&self, data_type: Type) -> Result<Type, SqlError> {
+        let element = data_type.get_element_type().unwrap_or(data_type);
+        if element.is_bit_string() || element == Type::CID {
+            self.require_version(ClusterVersion(7), &format!("the type {element}"))?;
+        }
+        Ok(data_type)
     }
 
     /// Like [`Type::from_oid`], but also finds the database's own types.

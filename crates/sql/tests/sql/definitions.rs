@@ -426,9 +426,13 @@ fn a_cascade_cannot_copy_padding_into_text() {
     #[rustfmt::skip]
     let steps = [
         ("CREATE TABLE p (code char(3) PRIMARY KEY)", ""),
-        ("CREATE TABLE c (code text REFERENCES p ON UPDATE CASCADE)", "0A000"),
-        ("CREATE TABLE c (code char(3) REFERENCES p ON UPDATE CASCADE, other text REFERENCES p)", ""),
-        ("ALTER TABLE c ALTER code TYPE text", "0A000"),
+        ("CREATE TABLE c (code text REFERENCES p ON UPDATE CASCADE)", ""),
+        ("CREATE TABLE d (code char(3) REFERENCES p ON UPDATE CASCADE)", ""),
+        ("INSERT INTO p VALUES ('abc'); INSERT INTO c VALUES ('abc'); INSERT INTO d VALUES ('abc')", ""),
+        ("UPDATE p SET code = 'x'", "0A000"),
+        ("DROP TABLE c; ALTER TABLE d ALTER code TYPE text", ""),
+        ("UPDATE p SET code = 'x'", "0A000"),
+        ("UPDATE p SET code = 'xyz'", ""),
     ];
     check_steps("", &steps);
 }

@@ -256,7 +256,6 @@ fn refuses_with_a_hint() {
         ("SELECT 1 FROM t GROUP BY ROLLUP (id)", "UNION ALL"),
         ("SELECT 1 EXCEPT ALL SELECT 1", "row_number"),
         ("SELECT 'a' COLLATE \"de_DE\"", "NOCASE"),
-        ("SELECT B'1'", "integer"),
         ("SELECT U&'a'", "E'"),
         ("SELECT 1 INTO u", "CREATE TABLE"),
         (

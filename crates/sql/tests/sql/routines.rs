@@ -25,7 +25,7 @@ fn sqlites_functions_give_sqlites_values() {
         ifnull(n, 0); ifnull(n, s); ifnull(n, 'none'); iif(n, s, 0); iif(n > 0, 'yes', 'no'); iif(n > 0, n, '-')
         max(n, 1); min(x, n, 5); likely(n); likelihood(n, 0.5); hex(s); quote(x); unicode(s); char(97, 233)
         substr(s, instr(s, '@') + 1); printf('%05d|%.2f|%Q', n, 1.005, s); s GLOB 'a*'; glob('[[]*', s)
-        hex(unhex('00 ff', ' ')); length(zeroblob(n)); soundex(s)
+        hex(unhex('00 ff', ' ')); length(zeroblob(n)); soundex(concat(s, 'b'))
         datetime(at, '+1 month'); date(at, 'start of year'); time(at); strftime('%Y', at) = '2024'
         strftime('%s', at) - 60; unixepoch(at) % 60; julianday(at) > 2460400; timediff(at, '2024-01-01')
         at > datetime('2024-03-01', '-1 day'); datetime(1714979289, 'unixepoch'); date(2460000)

@@ -53,7 +53,7 @@ pub fn register_row_source(
     environment: &'static StaticEnvironment,
 ) -> rusqlite::Result<()> {
     let data = ptr::from_ref(environment).cast_mut().cast();
-    for (name, _) in ROW_SOURCE_TABLES {
+    for (name, ..) in ROW_SOURCE_TABLES {
         let name = CString::new(name)?;
         // SAFETY: the connection is open, SQLite copies `name`, and the other arguments are static.
         match unsafe {
@@ -77,9 +77,9 @@ unsafe extern "C" fn connect_table(
     table: *mut *mut ffi::sqlite3_vtab,
     _error: *mut *mut c_char,
 ) -> c_int {
-    static DECLARATIONS: LazyLock<[CString; 2]> = LazyLock::new(|| {
-        ROW_SOURCE_TABLES.map(|(_, column_count)| {
-            CString::new(declare_row_source(column_count))
+    static DECLARATIONS: LazyLock<[CString; ROW_SOURCE_TABLES.len()]> = LazyLock::new(|| {
+        ROW_SOURCE_TABLES.map(|(_, column_count, argument_count)| {
+            CString::new(declare_row_source(column_count, argument_count))
                 .expect("the declaration has no zero byte")
         })
     });

@@ -12,6 +12,7 @@ use rusqlite::{Connection, params_from_iter};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_runtime::coroutine::{record_work, suspend_until};
 use tenure_runtime::memory::Reservation;
+use tenure_sql::functions::{CRYPT_FUNCTION, estimate_crypt_cost};
 use tokio::runtime::{Builder, Runtime};
 
 use super::{convert_result, convert_value};
@@ -99,6 +100,7 @@ pub fn estimate_cost(name: &str, [first, second]: [ValueRef<'_>; 2]) -> Option<u
             };
             Some(4 * (key_count + 1) * (first_size + second_size))
         }
+        CRYPT_FUNCTION => Some(estimate_crypt_cost(first_size, get_bytes(second))),
         "unhex" => Some(4 * first_size * (second_size + 1)),
         _ => None,
     }

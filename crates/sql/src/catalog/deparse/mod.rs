@@ -227,6 +227,9 @@ impl Deparser<'_> {
             ast::Value::SingleQuotedString(text) => {
                 Some(Term::new(text.clone(), Type::Unknown, Shape::Literal))
             }
+            ast::Value::SingleQuotedByteStringLiteral(digits) => {
+                self.create_constant(&digits.as_str().into(), Type::BIT)
+            }
             ast::Value::Null => Some(Term::new("NULL".to_owned(), Type::Unknown, Shape::Atom)),
             _ => None,
         }

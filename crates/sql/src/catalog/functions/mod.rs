@@ -301,6 +301,12 @@ fn format_definition(
             }
             _ => None,
         },
+        "pg_get_statisticsobjdef" => (catalog.statistics_objects.find(oid))
+            .map(|it| names.format_statistics_object(it))
+            .transpose()?,
+        "pg_get_statisticsobjdef_columns" => (catalog.statistics_objects.find(oid))
+            .map(|it| names.format_statistics_keys(it))
+            .transpose()?,
         "pg_get_triggerdef" => (catalog.triggers.find(oid))
             .map_or(Ok(None), |it| names.format_trigger(it, get_flag(1)))?,
         "pg_get_viewdef" => {

@@ -1,4 +1,4 @@
-//! `pg_index` and `pg_opclass`.
+//! `pg_index`, `pg_opclass` and `pg_statistic_ext`.
 
 use tenure_sql_core::types::Type;
 use tenure_sql_core::value::Value;
@@ -7,7 +7,7 @@ use super::create_array;
 use super::types::get_collation_oid;
 use crate::catalog::builtins::{CATALOG_SCHEMA_OID, OWNER_OID, OperatorClass, find_operator_class};
 use crate::catalog::definitions::encode_node_tree;
-use crate::catalog::objects::{Catalog, IndexEntry};
+use crate::catalog::objects::{Catalog, IndexEntry, StatisticsEntry};
 use crate::schema::definition::{KeyKind, KeyOperand};
 
 pub(super) fn read_index(
@@ -28,6 +28,7 @@ pub(super) fn read_index(
         "indnatts" => index.column_numbers.len().into(),
         "indnkeyatts" => definition.keys.len().into(),
         "indisunique" => definition.is_unique.into(),
+        "indnullsnotdistinct" => definition.options.has_equal_nulls().into(),
         "indisprimary" => (definition.constraint == Some(KeyKind::Primary)).into(),
         "indimmediate" | "indisvalid" | "indisready" | "indislive" => true.into(),
         "indkey" => create_array(0, index.column_numbers.iter().copied()),
@@ -77,6 +78,37 @@ pub(super) fn read_operator_class(class: &OperatorClass, name: &str) -> Option<V
         "opcfamily" => class.family_oid.into(),
         "opcintype" => class.type_oid.into(),
         "opcdefault" => class.is_default.into(),
+        _ => return None,
+    })
+}
+
+pub(super) fn read_statistics_object(
+    catalog: &Catalog,
+    object: &StatisticsEntry,
+    name: &str,
+) -> Option<Value<'static>> {
+    let (table, definition) = (&catalog.relations[object.table_index], &object.definition);
+    Some(match name {
+        "oid" => object.oid.into(),
+        "stxrelid" => table.oid.into(),
+        "stxname" => definition.name.clone().into(),
+        "stxnamespace" => table.schema_oid.into(),
+        "stxowner" => OWNER_OID.into(),
+        "stxstattarget" => Value::Integer(-1),
+        "stxkeys" => create_array(0, object.list_column_numbers(catalog)),
+        "stxkind" => {
+            let kinds = &definition.options.statistics_kinds;
+            let has_kind = |name| {
+                definition.keys.len() > 1 && (kinds.is_empty() || kinds.iter().any(|it| it == name))
+            };
+            let codes = [("ndistinct", "d"), ("dependencies", "f"), ("mcv", "m")].into_iter();
+            let codes = codes.filter(|it| has_kind(it.0)).map(|it| it.1);
+            create_array(
+                1,
+                codes.chain(object.iter_expressions().next().map(|_| "e")),
+            )
+        }
+        "stxexprs" => encode_node_tree(object.iter_expressions(), None, true),
         _ => return None,
     })
 }

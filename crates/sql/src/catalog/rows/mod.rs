@@ -65,6 +65,7 @@ pub(super) fn find_reader(table_name: &str) -> TableReader {
         "pg_rewrite" => define_reader(|it| list_all(&it.rule_oids), |it, row, name, _| relations::read_rule(it.rule_oids[row.0], name)),
         "pg_sequence" => define_reader(|it| list_all(&it.sequences), |it, row, name, _| relations::read_sequence(&it.sequences[row.0], name)),
         "pg_shdescription" => define_reader(|it| system::list_comments(it, true), |it, row, name, _| system::read_comment(&it.comments[row.0], name)),
+        "pg_statistic_ext" => define_reader(|it| list_all(&it.statistics_objects), |it, row, name, _| indexes::read_statistics_object(it, &it.statistics_objects[row.0], name)),
         "pg_tablespace" => define_reader(|_| list_all(&TABLESPACES), |_, row, name, _| system::read_named_object(TABLESPACES[row.0], name)),
         "pg_type" => define_reader(|it| list_all(&it.types), |it, row, name, environment| types::read_type(it, &it.types[row.0], name, environment)),
         "pg_trigger" => define_reader(|it| list_all(&it.triggers), |it, row, name, _| constraints::read_trigger(it, &it.triggers[row.0], name)),

@@ -368,6 +368,12 @@ fn take_setting(
         .retain(|(other, _)| other != canonical_name);
     if !has_value {
         return Ok(());
+    } else if name == SEARCH_PATH_PARAMETER && parser.accept("FROM CURRENT") {
+        let value = parser
+            .session_schema
+            .map(|it| it.search_path.format_setting());
+        definition.settings.extend(value.map(|it| (name, it)));
+        return Ok(());
     } else if parser.is_at("FROM") || REQUEST_PARAMETERS.contains(&&*name) {
         return Err(create_unsupported_error(
             &format!("this SET clause for {name}"),

@@ -22,7 +22,7 @@ use crate::ddl::script::Script;
 use crate::ddl::sequence::rename_sequence;
 use crate::ddl::take_change;
 use crate::schema::definition::{
-    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, KeyKind, Parser,
+    ColumnDefinition, Constraint, ConstraintKind, Deferral, Expression, Identity, KeyKind, Parser,
     SequenceOptions, TypeName, UNTYPED_COLUMN_OPTION,
 };
 use crate::schema::stored_catalog::EntryKind;
@@ -64,6 +64,8 @@ enum Action {
     },
     ChangeColumn(Identifier, ColumnChange),
     ValidateConstraint(Identifier),
+    /// `ALTER CONSTRAINT`.
+    Defer(Identifier, Deferral),
     SetLogged,
     /// Sets an option of the table, or of this column, that affects no result.
     Tune(Option<Identifier>),
@@ -96,7 +98,7 @@ impl Action {
             Self::AddConstraint { constraint, .. } if constraint.get_key().is_some() => 3,
             Self::ChangeColumn(_, ColumnChange::Sequence(_) | ColumnChange::SetIdentity(_)) => 5,
             Self::AddConstraint { .. } | Self::ChangeColumn(..) => 4,
-            Self::ValidateConstraint(_) | Self::SetLogged | Self::Tune(_) => 5,
+            Self::ValidateConstraint(_) | Self::Defer(..) | Self::SetLogged | Self::Tune(_) => 5,
         }
     }
 }
@@ -331,6 +333,7 @@ impl TableEditor<'_, '_> {
                     .for_each(|it| it.is_unlogged = false);
             }
             Action::SetLogged => {}
+            Action::Defer(name, deferral) => self.set_deferral(&name, deferral)?,
             Action::ValidateConstraint(name) => {
                 let index = self
                     .find_constraint(&name)
@@ -432,9 +435,13 @@ fn take_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
         Ok(Action::SetLogged)
     } else if parser.accept("VALIDATE CONSTRAINT") {
         parser.take_name().map(Action::ValidateConstraint)
-    } else if !parser.is_at_phrase("ALTER CONSTRAINT")
-        && parser.accept_any(&["ALTER COLUMN", "ALTER"])
-    {
+    } else if parser.accept("ALTER CONSTRAINT") {
+        let name = parser.take_name()?;
+        match parser.take_deferral() {
+            Some(deferral) => Ok(Action::Defer(name, deferral)),
+            None => Err(create_action_error(parser)),
+        }
+    } else if parser.accept_any(&["ALTER COLUMN", "ALTER"]) {
         take_column_action(parser)
     } else {
         Err(create_action_error(parser))

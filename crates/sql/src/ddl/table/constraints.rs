@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tenure_protocol::statement::TypeOid;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::errors::{create_unsupported_error, render_unsupported_error};
 use tenure_sql_core::identifier::{Identifier, LookupName};
 use tenure_sql_core::types::Type;
@@ -16,7 +16,8 @@ use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::expressions::{SourceKind, translate_immutable_source, translate_source};
 use crate::ddl::names::create_missing_error;
 use crate::schema::definition::{
-    Constraint, ConstraintKind, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand, generate_names,
+    Constraint, ConstraintKind, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand,
+    NullSubstitute, generate_names,
 };
 use crate::schema::matches_name;
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
@@ -73,16 +74,13 @@ impl TableEditor<'_, '_> {
             );
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
         }
-        if !name.is_empty() {
+        if kind == KeyKind::Primary && index.options.has_equal_nulls() {
+            let message = "primary keys cannot use NULLS NOT DISTINCT indexes";
+            return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        } else if !name.is_empty() {
             (self.script).rename_member(&self.object, EntryKind::Index, &index.name, &name);
         }
-        let key = Key {
-            kind,
-            columns: index.keys,
-            included_columns: index.included_columns,
-            is_autoincrement: false,
-            conflict_clause: String::new(),
-        };
+        let key = index.convert_to_key(kind);
         self.add_constraint(
             Constraint {
                 name: if name.is_empty() { index.name } else { name },
@@ -118,7 +116,7 @@ impl TableEditor<'_, '_> {
                 let relation = self.build_relation();
                 translate_source(
                     condition,
-                    SourceKind::New,
+                    self.source_kind,
                     Some(&relation),
                     Some(Type::Bool),
                     self.script.session_schema,
@@ -133,6 +131,7 @@ impl TableEditor<'_, '_> {
                 key.creation_number = Some(self.choose_creation_number()?);
                 let relation = self.build_relation();
                 self.resolve_foreign_key(key, &relation)?;
+                self.validate_padding(&relation.name, key);
                 self.script.schema.check_cascaded_forms(&relation, key)?
             }
         }
@@ -167,7 +166,8 @@ impl TableEditor<'_, '_> {
                 self.replace_provisional_key(constraint);
             }
             Some(index)
-                if self.stored.is_some() && constraint.get_key().is_some_and(Key::is_plain) =>
+                if index.options.has_equal_nulls()
+                    || self.stored.is_some() && constraint.get_key().is_some_and(Key::is_plain) =>
             {
                 self.current.indexes.push(index);
             }
@@ -255,10 +255,15 @@ impl TableEditor<'_, '_> {
                     .chain((1..).map(|number| format!("{label}{number}")));
                 labels.extend(candidates.find(|candidate| !labels.contains(candidate)));
             }
-            index.name = self.choose_name(generate_names(&self.object.name, &labels, "idx"))?;
+            let suffix = if index.options.is_statistics_object() {
+                "stat"
+            } else {
+                "idx"
+            };
+            index.name = self.choose_name(generate_names(&self.object.name, &labels, suffix))?;
         }
         index.table_name.clone_from(&self.object.name);
-        self.resolve_index(&mut index, SourceKind::New)?;
+        self.resolve_index(&mut index, self.source_kind)?;
         self.current.indexes.push(index);
         Ok(())
     }
@@ -285,13 +290,41 @@ impl TableEditor<'_, '_> {
                 "Use btree.",
             ));
         }
+        let mut types = Vec::new();
         for (position, key) in index.keys.iter_mut().enumerate() {
             let class_name = index.options.get_key(position).operator_class;
-            check_operator_class(
-                method,
-                class_name.as_deref(),
-                self.resolve_index_key(key, kind)?,
-            )?;
+            let data_type = self.resolve_index_key(key, kind)?;
+            if !index.options.is_statistics_object() {
+                check_operator_class(method, class_name.as_deref(), data_type)?;
+            }
+            types.push(data_type);
+        }
+        let keys = index.keys.iter().zip(types);
+        for (substitute, (key, data_type)) in index.options.null_substitutes.iter_mut().zip(keys) {
+            if key.get_column_name().is_none() {
+                *substitute = Some(NullSubstitute::new(data_type, key.collation.as_ref())?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Adapts each index with `NULLS NOT DISTINCT` to the present types and nullability of its columns.
+    pub(super) fn update_null_substitutes(&mut self) -> Result<(), SqlError> {
+        let table = &self.current.table;
+        for index in (self.current.indexes.iter_mut()).filter(|it| it.options.has_equal_nulls()) {
+            (self.script.schema).require_version(ClusterVersion(7), "NULLS NOT DISTINCT")?;
+            for (substitute, key) in index.options.null_substitutes.iter_mut().zip(&index.keys) {
+                if let Some(position) = key
+                    .get_column_name()
+                    .and_then(|it| table.find_stored_column(it))
+                {
+                    let column = &table.columns[position];
+                    let collation = key.collation.as_ref().or(column.collation.as_ref());
+                    *substitute = (column.not_null.is_none())
+                        .then(|| NullSubstitute::new(column.data_type, collation))
+                        .transpose()?;
+                }
+            }
         }
         Ok(())
     }
@@ -401,6 +434,7 @@ fn merge_redundant_keys(constraints: Vec<Constraint>) -> Vec<Constraint> {
                 .is_some_and(|(first, second)| {
                     first.columns == second.columns
                         && first.included_columns == second.included_columns
+                        && first.has_equal_nulls == second.has_equal_nulls
                 })
         };
         match merged.iter_mut().find(is_same) {

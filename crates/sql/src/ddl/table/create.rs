@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use tenure_protocol::SqlError;
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::builtins::render_conversion;
 use tenure_sql_core::errors::create_unsupported_error;
 use tenure_sql_core::identifier::Identifier;
@@ -14,9 +14,9 @@ use crate::ddl::script::Script;
 use crate::ddl::take_change;
 use crate::ddl::types::check_row_type_name;
 use crate::parse::parse_query;
-use crate::schema::RelationKind;
 use crate::schema::definition::{ColumnDefinition, Parser, TableDefinition, TypeName, join_items};
 use crate::schema::materialized_views::Materialization;
+use crate::schema::{Namespace, RelationKind};
 
 enum TableBody {
     Columns(TableDefinition),
@@ -28,6 +28,7 @@ pub(in crate::ddl) struct TableQuery {
     pub sql: String,
     pub has_data: bool,
     pub materialization: Option<Materialization>,
+    pub is_dropped_at_commit: bool,
 }
 
 pub(in crate::ddl) fn create_table(
@@ -42,7 +43,16 @@ pub(in crate::ddl) fn create_table(
         return Ok(());
     }
     check_row_type_name(script.schema, new_name.get_namespace(), &new_name.name)?;
-    let mut table = match body? {
+    let body = body?;
+    let is_dropped_at_commit = match &body {
+        TableBody::Columns(table) => table.is_dropped_at_commit,
+        TableBody::Query(query) => query.is_dropped_at_commit,
+    };
+    if is_dropped_at_commit && new_name.get_namespace() != Namespace::Temp {
+        let message = "ON COMMIT can only be used on temporary tables";
+        return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+    }
+    let mut table = match body {
         TableBody::Columns(table) => TableDefinition {
             is_unlogged,
             ..table
@@ -55,35 +65,40 @@ pub(in crate::ddl) fn create_table(
         mem::take(&mut table.columns),
         mem::take(&mut table.constraints),
     );
-    let mut editor = TableEditor::create(script, new_name.get_namespace(), table);
-    editor.add_columns(columns)?;
-    editor.add_constraints(constraints)?;
-    editor.finish()
+    let editor = TableEditor::create(script, new_name.get_namespace(), table);
+    editor.finish_with_templates(columns, constraints, mem::take(&mut parser.like_clauses))
 }
 
-fn skip_table_options(parser: &mut Parser<'_>) -> Result<(), SqlError> {
+/// Returns whether they have `ON COMMIT DROP`.
+fn take_table_options(parser: &mut Parser<'_>) -> Result<bool, SqlError> {
     parser.skip_storage_clause("WITH")?;
-    parser.accept("ON COMMIT PRESERVE ROWS");
-    match parser.take_phrase(&["ON COMMIT", "PARTITION", "INHERITS"]) {
+    let is_dropped_at_commit =
+        !parser.accept("ON COMMIT PRESERVE ROWS") && parser.accept("ON COMMIT DROP");
+    match parser.take_phrase(&["ON COMMIT DELETE ROWS", "PARTITION", "INHERITS"]) {
         Ok(clause) => Err(create_unsupported_error(
             &format!("{clause} in CREATE TABLE"),
             "Remove the clause.",
         )),
-        Err(_) => Ok(()),
+        Err(_) => Ok(is_dropped_at_commit),
     }
 }
 
 fn take_body(parser: &mut Parser<'_>, name: &Identifier) -> Result<TableBody, SqlError> {
     let mut lookahead = parser.clone();
     if let Ok(column_names) = lookahead.take_optional_names()
-        && skip_table_options(&mut lookahead).map(|()| lookahead.accept("AS"))?
+        && let is_dropped_at_commit = take_table_options(&mut lookahead)?
+        && lookahead.accept("AS")
     {
         *parser = lookahead;
-        return take_query(parser, column_names).map(TableBody::Query);
+        let query = take_query(parser, column_names)?;
+        return Ok(TableBody::Query(TableQuery {
+            is_dropped_at_commit,
+            ..query
+        }));
     }
     let mut table = TableDefinition::new(name.clone());
     parser.take_table_body(&mut table)?;
-    skip_table_options(parser)?;
+    table.is_dropped_at_commit = take_table_options(parser)?;
     Ok(TableBody::Columns(table))
 }
 
@@ -107,6 +122,7 @@ pub(in crate::ddl) fn take_query(
         sql: source.sql,
         has_data,
         materialization: None,
+        is_dropped_at_commit: false,
     })
 }
 
@@ -125,6 +141,7 @@ pub(in crate::ddl) fn create_table_from_query(
     let mut table = TableDefinition {
         is_unlogged,
         materialization: source.materialization,
+        is_dropped_at_commit: source.is_dropped_at_commit,
         ..TableDefinition::new(new_name.name.clone())
     };
     let aliases = Vec::from_iter((0..query.columns.len()).map(|index| format!("value{index}")));

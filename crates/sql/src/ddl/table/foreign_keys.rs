@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::errors::create_unsupported_error;
 use tenure_sql_core::identifier::Identifier;
 use tenure_sql_core::quoting::quote_name;
 use tenure_sql_core::types::Type;
 
+use super::constraints::create_missing_constraint_error;
 use super::{Definitions, TableEditor};
 use crate::ddl::dependencies::{create_dependency_error, describe_constraint};
 use crate::ddl::names::{create_kind_error, create_missing_error, qualify_name};
-use crate::schema::definition::{Constraint, ConstraintKind, ForeignKey};
+use crate::schema::definition::{Constraint, ConstraintKind, Deferral, ForeignKey};
 use crate::schema::{Column, ObjectKind, Relation, RelationKind, UniqueKey, matches_name};
 
 impl TableEditor<'_, '_> {
@@ -43,18 +44,90 @@ impl TableEditor<'_, '_> {
             key.parent_columns = names.collect();
         }
         let parent_indexes = resolve_columns(&parent, &mut key.parent_columns)?;
-        if list_parent_keys(&parent, key).is_empty() {
+        let parent_keys = list_parent_keys(&parent, key);
+        if parent_keys.is_empty() {
             return Err(create_error(
                 "there is no unique constraint matching given keys",
+            ));
+        } else if parent_keys.iter().all(|it| !it.equal_null_keys.is_empty()) {
+            let feature = "a foreign key to a key with NULLS NOT DISTINCT";
+            return Err(create_unsupported_error(
+                feature,
+                "Add a plain unique constraint on the same columns.",
             ));
         } else if column_indexes.len() != parent_indexes.len() {
             return Err(create_error(
                 "the numbers of referencing and referenced columns disagree",
             ));
         }
-        (column_indexes.into_iter().zip(parent_indexes)).try_for_each(|(index, parent_index)| {
-            check_key_types(key, &child.columns[index], &parent.columns[parent_index])
-        })
+        for (index, parent_index) in column_indexes.into_iter().zip(parent_indexes) {
+            check_key_types(&child.columns[index], &parent.columns[parent_index])?;
+        }
+        key.padded_positions = self.list_padded_positions(key, child, &parent)?;
+        Ok(())
+    }
+
+    /// Returns the [`ForeignKey::padded_positions`] of `key`.
+    fn list_padded_positions(
+        &self,
+        key: &ForeignKey,
+        child: &Relation,
+        parent: &Relation,
+    ) -> Result<Vec<usize>, SqlError> {
+        let pairs = find_stored_columns(child, &key.columns)
+            .into_iter()
+            .zip(find_parent_columns(parent, key));
+        let positions = Vec::from_iter(pairs.enumerate().filter_map(
+            |(position, (index, parent_index))| {
+                let types = (
+                    child.columns[index].data_type,
+                    parent.columns[parent_index].data_type,
+                );
+                let has_padding = match types {
+                    (Type::Char(_), Type::Text | Type::Varchar(_)) => true,
+                    (Type::Text | Type::Varchar(_), Type::Char(_)) => key.on_update == "CASCADE",
+                    _ => false,
+                };
+                has_padding.then_some(position)
+            },
+        ));
+        if !positions.is_empty() {
+            let feature = "this foreign key between char(n) and another string type";
+            (self.script.schema).require_version(ClusterVersion(7), feature)?;
+        }
+        Ok(positions)
+    }
+
+    /// Fails the statement if a stored row of `table_name` has padding in `key`.
+    pub(super) fn validate_padding(&mut self, table_name: &str, key: &ForeignKey) {
+        if let Some(guard) = key.render_padding_guard().filter(|_| self.stored.is_some()) {
+            let table = qualify_name(self.get_namespace(), table_name);
+            (self.validations).push(format!("SELECT 1 FROM {table} WHERE NOT {guard}"));
+        }
+    }
+
+    pub(super) fn set_deferral(
+        &mut self,
+        name: &Identifier,
+        deferral: Deferral,
+    ) -> Result<(), SqlError> {
+        let index = self.find_constraint(name);
+        match index.map(|it| &mut self.current.table.constraints[it].kind) {
+            Some(ConstraintKind::Foreign(key)) => {
+                (key.is_deferrable, key.is_deferred) =
+                    (deferral.is_deferrable, deferral.is_deferred);
+                Ok(())
+            }
+            None if (self.current.indexes.iter())
+                .all(|it| it.constraint.is_none() || it.name != name.text) =>
+            {
+                Err(create_missing_constraint_error(name))
+            }
+            _ => {
+                let message = format!("constraint \"{name}\" is not a foreign key constraint");
+                Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message))
+            }
+        }
     }
 
     /// Returns the [`ForeignKey::creation_number`] of a new key.
@@ -130,15 +203,15 @@ impl TableEditor<'_, '_> {
     }
 
     /// Checks the foreign keys from and to the table after the type of a column has changed.
-    pub(super) fn check_foreign_key_types(&self, column_name: &str) -> Result<(), SqlError> {
+    pub(super) fn check_foreign_key_types(&mut self, column_name: &str) -> Result<(), SqlError> {
         let (namespace, own_relation) = (self.get_namespace(), Arc::new(self.build_relation()));
-        for table in self.current.iter_tables() {
+        let mut changed_keys = Vec::new();
+        for (table_index, table) in self.current.iter_tables().enumerate() {
             let child = Relation::from_table(namespace, table, &[]);
-            for key in table
-                .constraints
-                .iter()
-                .filter_map(Constraint::get_foreign_key)
-            {
+            for (key_index, constraint) in table.constraints.iter().enumerate() {
+                let Some(key) = constraint.get_foreign_key() else {
+                    continue;
+                };
                 let parent = match key.parent.eq_ignore_ascii_case(&own_relation.name) {
                     true => Some(own_relation.clone()),
                     false => self.script.schema.find_relation(
@@ -158,10 +231,28 @@ impl TableEditor<'_, '_> {
                     if ends.iter().any(|(it, index)| {
                         it.name == own_relation.name && it.columns[*index].name == column_name
                     }) {
-                        check_key_types(key, &child.columns[index], &parent.columns[parent_index])?;
+                        check_key_types(&child.columns[index], &parent.columns[parent_index])?;
+                        let padded_positions = self.list_padded_positions(key, &child, &parent)?;
+                        changed_keys.push((
+                            table_index,
+                            key_index,
+                            ForeignKey {
+                                padded_positions,
+                                ..key.clone()
+                            },
+                        ));
                     }
                 }
             }
+        }
+        for (table_index, key_index, key) in changed_keys {
+            let table = match table_index.checked_sub(1) {
+                Some(index) => &mut self.current.children[index],
+                None => &mut self.current.table,
+            };
+            table.constraints[key_index].kind = ConstraintKind::Foreign(key.clone());
+            let table_name = table.name.clone();
+            self.validate_padding(&table_name, &key);
         }
         Ok(())
     }
@@ -280,23 +371,10 @@ fn list_parent_keys<'a>(parent: &'a Relation, key: &ForeignKey) -> Vec<&'a Uniqu
 }
 
 /// SQLite compares the stored values of a foreign key, so both columns need the same stored form.
-fn check_key_types(
-    key: &ForeignKey,
-    column: &Column,
-    parent_column: &Column,
-) -> Result<(), SqlError> {
-    let feature = match (key.on_update, column.data_type, parent_column.data_type) {
-        // The action would copy the parent's padding.
-        ("CASCADE", target @ (Type::Text | Type::Varchar(_)), source @ Type::Char(_)) => {
-            Some(format!("ON UPDATE CASCADE from {source} to {target}"))
-        }
-        // The comparison would include the child's padding.
-        (_, child @ Type::Char(_), parent @ (Type::Text | Type::Varchar(_))) => {
-            Some(format!("a foreign key from {child} to {parent}"))
-        }
+fn check_key_types(column: &Column, parent_column: &Column) -> Result<(), SqlError> {
+    let feature = match (column.data_type, parent_column.data_type) {
         // The comparison would depend on the time zone.
-        (_, Type::Timestamp(_), Type::Timestamptz(_))
-        | (_, Type::Timestamptz(_), Type::Timestamp(_))
+        (Type::Timestamp(_), Type::Timestamptz(_)) | (Type::Timestamptz(_), Type::Timestamp(_))
             if !(column.is_legacy && parent_column.is_legacy) =>
         {
             Some("a foreign key between timestamp and timestamptz".to_owned())

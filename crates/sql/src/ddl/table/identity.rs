@@ -229,5 +229,6 @@ fn create_primary_key(columns: Vec<IndexKey>) -> ConstraintKind {
         included_columns: Vec::new(),
         is_autoincrement: false,
         conflict_clause: String::new(),
+        has_equal_nulls: false,
     })
 }

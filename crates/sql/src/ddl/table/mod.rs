@@ -14,6 +14,7 @@ mod dependent_queries;
 mod drop_column;
 mod foreign_keys;
 mod identity;
+mod like;
 mod missing_values;
 mod rebuild;
 mod rename;
@@ -35,6 +36,7 @@ pub(super) use self::create::{
     create_table, create_table_from_query, create_virtual_table, take_query,
 };
 pub(super) use self::dependent_queries::add_null_orders;
+use super::expressions::SourceKind;
 use super::extension::check_extension_types;
 use super::names::{
     create_kind_error, create_missing_error, find_object, get_qualifier, qualify_name,
@@ -69,6 +71,8 @@ pub(crate) struct TableEditor<'a, 'schema> {
     pub(crate) column_values: HashMap<String, String>,
     /// The indexes of the stored generated columns whose values a rebuild must not copy.
     recomputed_columns: Vec<usize>,
+    /// That of the expressions in added checks and indexes.
+    source_kind: SourceKind,
     needs_rebuild: bool,
     has_dropped_not_null: bool,
     /// The value at which a sequence must continue, by the name of its column.
@@ -105,6 +109,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             initial_relation: None,
             column_values: HashMap::new(),
             recomputed_columns: Vec::new(),
+            source_kind: SourceKind::New,
             needs_rebuild: false,
             has_dropped_not_null: false,
             next_values: HashMap::new(),
@@ -183,6 +188,9 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             self.script.schema,
             self.current.table.columns.iter().map(|it| it.data_type),
         )?;
+        for column in &self.current.table.columns {
+            self.script.schema.check_type_version(column.data_type)?;
+        }
         self.write_changes()?;
         self.update_counters()?;
         if self.has_dropped_not_null {
@@ -202,6 +210,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
     /// Adds the statements that take SQLite from `stored` to `current`.
     fn write_changes(&mut self) -> Result<(), SqlError> {
         self.assign_rowid()?;
+        self.update_null_substitutes()?;
         let namespace = self.get_namespace();
         let qualifier = get_qualifier(namespace);
         let mut kept_indexes = Vec::new();

@@ -52,7 +52,7 @@ impl TableEditor<'_, '_> {
         for index in changes.collect::<Result<Vec<_>, _>>()? {
             self.record_definition_visit()?;
             self.translate_dependents(index, &old_relation)?;
-            self.check_foreign_key_types(&self.current.table.columns[index].name)?;
+            self.check_foreign_key_types(&self.current.table.columns[index].name.clone())?;
             self.renew_foreign_keys(index)?;
             if self.needs_rebuild {
                 self.validate_foreign_keys(index);

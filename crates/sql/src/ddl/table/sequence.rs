@@ -102,7 +102,9 @@ impl TableEditor<'_, '_> {
         else {
             return Ok(false);
         };
-        let stored = self.script.schema.get_sequence(&name)?;
+        let Some(stored) = self.script.schema.find_sequence(&name)? else {
+            return Ok(false);
+        };
         let column = &self.current.table.columns[index];
         let is_serial = (stored.object.namespace, &stored.object.name)
             == (self.get_namespace(), &self.object.name)

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SqlError;
-use tenure_sql_core::errors::create_unsupported_error;
+use tenure_sql_core::errors::{create_unsupported_error, render_unsupported_error};
 use tenure_sql_core::identifier::Identifier;
 use tenure_sql_core::quoting::quote_name;
 
@@ -55,6 +55,8 @@ pub struct Key {
     pub included_columns: Vec<Identifier>,
     pub is_autoincrement: bool,
     pub conflict_clause: String,
+    /// It has `NULLS NOT DISTINCT`, and is stored as a separate index.
+    pub has_equal_nulls: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +80,14 @@ pub struct ForeignKey {
     /// It is larger for a newer key of any table. An imported key, or one of an earlier release, may have none.
     /// The engine reads it from the stored text, directly after `CONSTRAINT name FOREIGN KEY`.
     pub creation_number: Option<u32>,
+    /// The positions in `columns` that pair a `char(n)` with another string type, where SQLite would compare or copy its padding.
+    pub padded_positions: Vec<usize>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Deferral {
+    pub is_deferrable: bool,
+    pub is_deferred: bool,
 }
 
 impl Constraint {
@@ -119,6 +129,22 @@ impl KeyKind {
 }
 
 impl ForeignKey {
+    /// Returns an expression that fails if a column of `padded_positions` has padding, and is otherwise true.
+    pub fn render_padding_guard(&self) -> Option<String> {
+        let names = self
+            .padded_positions
+            .iter()
+            .filter_map(|it| self.columns.get(*it));
+        let tests = Vec::from_iter(names.map(|it| format!("substr({}, -1) = ' '", quote_name(it))));
+        (!tests.is_empty()).then(|| {
+            let error = render_unsupported_error(
+                "a value with a trailing space in a foreign key between char(n) and another string type",
+                "Give both columns the same type.",
+            );
+            format!("CASE WHEN {} THEN {error} ELSE 1 END", tests.join(" OR "))
+        })
+    }
+
     /// Returns the clauses that follow the parent's columns, each after a space.
     pub fn render_clauses(&self) -> String {
         let mut text = String::from_iter(self.is_match_full.then_some(" MATCH FULL"));
@@ -170,9 +196,10 @@ impl fmt::Display for Constraint {
             ConstraintKind::Foreign(key) => {
                 let (columns, parent) = (join_names(&key.columns), quote_name(&key.parent));
                 formatter.write_str("FOREIGN KEY ")?;
-                if key.creation_number.is_some() {
+                if key.creation_number.is_some() || !key.padded_positions.is_empty() {
                     let marker = Marker {
                         creation_number: key.creation_number,
+                        padded_positions: key.padded_positions.clone(),
                         ..Marker::default()
                     };
                     write!(formatter, "{marker} ")?;
@@ -266,10 +293,11 @@ impl Parser<'_> {
                 is_no_inherit: self.accept("NO INHERIT") || marker.is_no_inherit,
             }
         } else if column.is_none() && self.accept("FOREIGN KEY") {
-            let creation_number = self.peek_marker().and_then(|it| it.creation_number);
+            let marker = self.peek_marker().unwrap_or_default();
             let columns = self.take_parenthesized_list(Self::take_name)?;
             ConstraintKind::Foreign(ForeignKey {
-                creation_number,
+                creation_number: marker.creation_number,
+                padded_positions: marker.padded_positions,
                 ..self.take_reference(columns)?
             })
         } else if let Some(column) = column.filter(|_| self.is_at("REFERENCES")) {
@@ -287,7 +315,7 @@ impl Parser<'_> {
         kind: KeyKind,
         column: Option<&mut ColumnDefinition>,
     ) -> Result<Key, SqlError> {
-        self.skip_nulls_distinct()?;
+        let has_equal_nulls = kind == KeyKind::Unique && self.accept_equal_nulls();
         let (columns, mut is_autoincrement);
         if let Some(column) = column {
             let is_descending = !self.accept("ASC") && self.accept("DESC");
@@ -316,21 +344,22 @@ impl Parser<'_> {
         self.skip_storage_clause("WITH")?;
         let conflict_clause = self.take_conflict_clause()?;
         is_autoincrement |= self.accept("AUTOINCREMENT");
+        if has_equal_nulls && (is_autoincrement || !conflict_clause.is_empty()) {
+            return Err(self.create_error());
+        }
         Ok(Key {
             kind,
             columns,
             included_columns,
             is_autoincrement,
             conflict_clause,
+            has_equal_nulls,
         })
     }
 
-    pub(super) fn skip_nulls_distinct(&mut self) -> Result<(), SqlError> {
-        if !self.accept("NULLS DISTINCT") && self.accept("NULLS NOT DISTINCT") {
-            let hint = "Use a unique index on coalesce(column, value).";
-            return Err(create_unsupported_error("NULLS NOT DISTINCT", hint));
-        }
-        Ok(())
+    /// Consumes `NULLS [NOT] DISTINCT` if it comes next, and returns whether it has `NOT`.
+    pub(super) fn accept_equal_nulls(&mut self) -> bool {
+        !self.accept("NULLS DISTINCT") && self.accept("NULLS NOT DISTINCT")
     }
 
     fn take_reference(&mut self, columns: Vec<Identifier>) -> Result<ForeignKey, SqlError> {
@@ -349,6 +378,7 @@ impl Parser<'_> {
             is_deferred: false,
             has_marker: marker.is_some(),
             creation_number: None,
+            padded_positions: Vec::new(),
             is_validated: marker.and_then(|marker| marker.is_validated),
         };
         loop {
@@ -370,17 +400,31 @@ impl Parser<'_> {
         }
     }
 
+    /// Consumes `DEFERRABLE` and `INITIALLY`, if either comes next.
+    pub fn take_deferral(&mut self) -> Option<Deferral> {
+        const TIMINGS: [&str; 2] = ["INITIALLY DEFERRED", "INITIALLY IMMEDIATE"];
+        let mut timing = self.take_phrase(&TIMINGS).ok();
+        let ability = self.take_phrase(&["DEFERRABLE", "NOT DEFERRABLE"]).ok();
+        timing = timing.or_else(|| self.take_phrase(&TIMINGS).ok());
+        let is_deferred = timing == Some(TIMINGS[0]) && ability != Some("NOT DEFERRABLE");
+        timing.or(ability).map(|_| Deferral {
+            is_deferrable: is_deferred || ability == Some("DEFERRABLE"),
+            is_deferred,
+        })
+    }
+
     /// Applies `DEFERRABLE` and `INITIALLY`, if they come next, to the last of `constraints`.
     pub(super) fn accept_deferral(
         &mut self,
         constraints: &mut [Constraint],
     ) -> Result<bool, SqlError> {
-        let start = self.get_consumed_end();
-        let is_forbidden = self.accept("NOT DEFERRABLE");
-        let is_deferrable = self.accept("DEFERRABLE");
-        let is_deferred = !self.accept("INITIALLY IMMEDIATE")
-            && self.accept("INITIALLY DEFERRED")
-            && !is_forbidden;
+        let Some(Deferral {
+            is_deferrable,
+            is_deferred,
+        }) = self.take_deferral()
+        else {
+            return Ok(false);
+        };
         // SQLite applies them to the last foreign key.
         let is_target = |constraint: &&mut Constraint| {
             !self.is_stored || constraint.get_foreign_key().is_some()
@@ -390,12 +434,11 @@ impl Parser<'_> {
             .rfind(is_target)
             .map(|last| &mut last.kind)
         {
-            _ if self.get_consumed_end() == start => return Ok(false),
             Some(ConstraintKind::Foreign(key)) => {
-                key.is_deferrable = is_deferrable || is_deferred;
+                key.is_deferrable = is_deferrable;
                 key.is_deferred = is_deferred;
             }
-            _ if (is_deferrable || is_deferred) && !self.is_stored => {
+            _ if is_deferrable && !self.is_stored => {
                 let feature = "a deferrable constraint other than a foreign key";
                 return Err(create_unsupported_error(feature, "Remove DEFERRABLE."));
             }

@@ -9,8 +9,10 @@ use tenure_sql_core::lexer::{Kind, Lexer, Token};
 use tenure_sql_core::quoting::quote_name;
 
 use super::{
-    Expression, IndexOptions, KeyKind, KeyOptions, Marker, Parser, TableDefinition, join_items,
+    Expression, IndexOptions, Key, KeyKind, KeyOptions, Marker, NullSubstitute, Parser,
+    TableDefinition, join_items,
 };
+use crate::parse::parse_expression;
 use crate::schema::{join_table_schema, split_stored_name};
 
 const METHODS: [&str; 6] = ["btree", "hash", "brin", "gin", "gist", "spgist"];
@@ -92,7 +94,7 @@ impl IndexDefinition {
         let table_name = parser.take_name()?.text;
         // This is how Tenure 0.1.0 stored `ALTER TABLE ... ADD PRIMARY KEY`.
         let legacy_constraint = (is_unique && name.ends_with("_pkey")).then_some(KeyKind::Primary);
-        Ok(Self {
+        let mut index = Self {
             is_legacy: marker.is_none(),
             ignores_case: marker.as_ref().is_none_or(|marker| marker.ignores_case),
             included_columns: marker
@@ -108,7 +110,13 @@ impl IndexDefinition {
             table_name,
             is_unique,
             ..parser.take_index_body()?
-        })
+        };
+        for (key, substitute) in index.keys.iter_mut().zip(&index.options.null_substitutes) {
+            if substitute.is_some() {
+                *key = NullSubstitute::restore_key(key)?;
+            }
+        }
+        Ok(index)
     }
 
     /// Returns the indexes of the key's columns, unless it has an expression or a predicate.
@@ -118,15 +126,31 @@ impl IndexDefinition {
         self.keys.iter().map(find_column).collect()
     }
 
+    /// Returns the key of a constraint of `kind` that has the same effect, if all keys are columns.
+    pub fn convert_to_key(&self, kind: KeyKind) -> Key {
+        Key {
+            kind,
+            columns: self.keys.clone(),
+            included_columns: self.included_columns.clone(),
+            is_autoincrement: false,
+            conflict_clause: String::new(),
+            has_equal_nulls: self.options.has_equal_nulls(),
+        }
+    }
+
     pub fn get_stored_name(&self) -> String {
         join_table_schema(&self.table_name, &self.name)
     }
 
     /// Returns the keys and the predicate.
     pub fn render_target(&self) -> String {
+        let keys = join_items(self.keys.iter().enumerate().map(|(position, key)| {
+            (self.options.find_null_substitute(position))
+                .map_or_else(|| key.to_string(), |it| it.render_key(key))
+        }));
         match &self.predicate {
-            Some(predicate) => format!("({}) WHERE {predicate}", join_items(&self.keys)),
-            None => format!("({})", join_items(&self.keys)),
+            Some(predicate) => format!("({keys}) WHERE {predicate}"),
+            None => format!("({keys})"),
         }
     }
 
@@ -176,20 +200,36 @@ impl Parser<'_> {
             let message = format!("access method \"{}\" does not exist", abbreviate_text(name));
             return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         }
-        let (keys, key_options) = self
+        let (keys, key_options): (Vec<_>, _) = self
             .take_parenthesized_list(Self::take_index_key)?
             .into_iter()
             .unzip();
         let included_columns = self.take_included_columns()?;
-        self.skip_nulls_distinct()?;
+        let options = IndexOptions::new(method.as_deref(), key_options)
+            .with_equal_nulls(self.accept_equal_nulls(), keys.len());
         self.skip_storage_clause("WITH")?;
         let predicate = self.accept("WHERE").then(|| self.take_expression(&[";"]));
         Ok(IndexDefinition {
             keys,
             included_columns,
             predicate: predicate.transpose()?,
-            options: IndexOptions::new(method.as_deref(), key_options),
+            options,
             ..IndexDefinition::default()
+        })
+    }
+
+    pub fn take_statistics_key(&mut self) -> Result<IndexKey, SqlError> {
+        let operand = match self
+            .peek_second()
+            .is_some_and(|it| it.is_any(&[",", "FROM"]))
+        {
+            true => KeyOperand::Column(self.take_name()?),
+            false => KeyOperand::Expression(self.take_expression(&[",", "FROM"])?),
+        };
+        Ok(IndexKey {
+            operand,
+            collation: None,
+            is_descending: false,
         })
     }
 
@@ -223,7 +263,13 @@ impl Parser<'_> {
                     .take(4)
                     .map(|token| token.text),
             );
-            KeyOperand::Expression(self.take_expression(&terminators)?)
+            let expression = self.capture_expression(|parser| {
+                // A function can have the same schema as the operator class.
+                parser.accept_any(&["public .", "pg_catalog ."]);
+                parser.take_until(&terminators).map(drop)
+            })?;
+            self.check_embedded_syntax(parse_expression, &expression.sql)?;
+            KeyOperand::Expression(expression)
         };
         let has_collation = self.accept("COLLATE");
         let has_ascii_collation = has_collation && self.is_at_ascii_collation();

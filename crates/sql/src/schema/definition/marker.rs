@@ -14,6 +14,8 @@ use crate::schema::UsedColumn;
 use crate::schema::materialized_views::Materialization;
 
 pub const MARKER_PREFIX: &str = "/*tenure ";
+/// A marker has this text if [`Marker::is_dropped_at_commit`] is set.
+pub const DROPPED_AT_COMMIT_FIELD: &str = r#""is_dropped_at_commit":true"#;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Marker {
@@ -82,12 +84,18 @@ pub struct Marker {
     /// After a table's name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub materialization: Option<Materialization>,
+    /// After a temp table's name: it has `ON COMMIT DROP`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_dropped_at_commit: bool,
     /// Before a table's first column: see [`super::TableDefinition::dropped_numbers`].
     #[serde(rename = "dropped", default, skip_serializing_if = "Vec::is_empty")]
     pub dropped_numbers: Vec<usize>,
     /// After `FOREIGN KEY`: see [`super::ForeignKey::creation_number`].
     #[serde(rename = "created", skip_serializing_if = "Option::is_none")]
     pub creation_number: Option<u32>,
+    /// After `FOREIGN KEY`: see [`super::ForeignKey::padded_positions`].
+    #[serde(rename = "padded", default, skip_serializing_if = "Vec::is_empty")]
+    pub padded_positions: Vec<usize>,
     /// Before an expression or a query: what the client wrote.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,

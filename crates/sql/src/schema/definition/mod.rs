@@ -9,8 +9,10 @@ mod constraint;
 mod domain;
 mod index;
 mod index_options;
+mod like_clause;
 mod marker;
 mod missing_value;
+mod null_substitute;
 mod operands;
 mod parser;
 mod sequence;
@@ -29,14 +31,16 @@ use tenure_sql_core::routines::calls::iter_routine_ids;
 
 pub use self::column::{ColumnDefinition, Identity, UNTYPED_COLUMN_OPTION};
 pub use self::constraint::{
-    Constraint, ConstraintKind, ForeignKey, KEY_COLLATION_OPTION, Key, KeyKind,
+    Constraint, ConstraintKind, Deferral, ForeignKey, KEY_COLLATION_OPTION, Key, KeyKind,
     PROVISIONAL_KEY_NAME, generate_names,
 };
 pub(crate) use self::domain::ColumnDomain;
 pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};
 pub(crate) use self::index_options::{IndexOptions, KeyOptions};
-pub use self::marker::{MARKER_PREFIX, Marker, Placeholder};
+pub(crate) use self::like_clause::LikeClause;
+pub use self::marker::{DROPPED_AT_COMMIT_FIELD, MARKER_PREFIX, Marker, Placeholder};
 pub(crate) use self::missing_value::MissingValue;
+pub(crate) use self::null_substitute::NullSubstitute;
 pub(crate) use self::operands::{has_operand, list_operand_indexes};
 pub use self::parser::{Parser, QualifiedName};
 pub(crate) use self::sequence::{Counter, Sequence, SequenceOptions};

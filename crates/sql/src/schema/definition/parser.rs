@@ -11,7 +11,7 @@ use tenure_sql_core::quoting::{decode_string, unquote_text};
 use tenure_sql_core::token_stream::TokenCursor;
 use tenure_sql_core::types::is_ascii_collation;
 
-use super::{Expression, Marker};
+use super::{Expression, LikeClause, Marker};
 use crate::parse::parse_expression;
 use crate::schema::{Namespace, Schema, split_stored_name};
 
@@ -29,6 +29,8 @@ pub struct Parser<'a> {
     pub session_schema: Option<Schema<'a>>,
     /// The relation that the statement creates, which its foreign keys can reference.
     pub new_relation: Option<QualifiedName>,
+    /// Those of the table that the statement creates.
+    pub(crate) like_clauses: Vec<LikeClause>,
     /// Only syntax errors matter, also in the expressions and queries that are otherwise parsed later.
     pub is_syntax_check: bool,
 }
@@ -60,6 +62,7 @@ impl<'a> Parser<'a> {
             cursor: TokenCursor::for_single_statement(sql),
             is_stored: false,
             new_relation: None,
+            like_clauses: Vec::new(),
             session_schema: None,
             is_syntax_check: false,
         }
@@ -79,6 +82,7 @@ impl<'a> Parser<'a> {
             cursor: TokenCursor::for_stored(sql),
             is_stored: true,
             new_relation: None,
+            like_clauses: Vec::new(),
             session_schema: None,
             is_syntax_check: false,
         }

@@ -81,6 +81,15 @@ impl SequenceOptions {
 }
 
 impl Sequence {
+    /// Returns a new sequence without a name.
+    pub fn copy_options(&self) -> Self {
+        Self {
+            name: String::new(),
+            counter: None,
+            ..self.clone()
+        }
+    }
+
     pub fn get_start(&self) -> i64 {
         self.start.unwrap_or(1)
     }

@@ -3,19 +3,21 @@
 use std::collections::HashSet;
 
 use tenure_protocol::SqlError;
-use tenure_sql_core::errors::create_unsupported_error;
 use tenure_sql_core::identifier::Identifier;
 use tenure_sql_core::lexer::Lexer;
 use tenure_sql_core::quoting::{quote_name, unquote_text};
 
 use super::{
-    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, IndexDefinition, Key,
-    KeyKind, Marker, Parser, generate_names, join_items, join_names, list_operand_indexes,
+    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, IndexDefinition,
+    IndexOptions, Key, KeyKind, Marker, Parser, generate_names, join_items, join_names,
+    list_operand_indexes,
 };
 use crate::schema::materialized_views::Materialization;
 
 /// Starts the name of a generated copy of a check.
 pub const RECHECK_PREFIX: &str = "tenure_recheck ";
+/// Starts the name of the check that [`super::ForeignKey::render_padding_guard`] generates.
+const PADDING_GUARD_PREFIX: &str = "tenure_padding ";
 /// PostgreSQL allows no more columns in a table's lifetime.
 const MAX_DROPPED_NUMBER_COUNT: usize = 1600;
 
@@ -34,6 +36,7 @@ pub struct TableDefinition {
     pub is_unlogged: bool,
     /// Present if it has the rows of a materialized view.
     pub materialization: Option<Materialization>,
+    pub is_dropped_at_commit: bool,
     /// The column that SQLite is about to drop, which no generated check may name.
     pub dropped_column: Option<String>,
     /// The former `attnum` of each dropped column, in ascending order. Drivers cache a column's name by its number.
@@ -57,6 +60,7 @@ impl TableDefinition {
             is_strict: false,
             is_unlogged: false,
             materialization: None,
+            is_dropped_at_commit: false,
             dropped_column: None,
             dropped_numbers: Vec::new(),
         }
@@ -74,6 +78,7 @@ impl TableDefinition {
         table.is_legacy = marker.is_none();
         table.materialization = marker.as_ref().and_then(|it| it.materialization);
         table.is_unlogged = marker.as_ref().is_some_and(|it| it.is_unlogged);
+        table.is_dropped_at_commit = marker.as_ref().is_some_and(|it| it.is_dropped_at_commit);
         table.ignores_case = marker.is_none_or(|marker| marker.ignores_case);
         let mut body = parser.clone();
         if let Some(marker) = body.accept("(").then(|| body.peek_marker()).flatten() {
@@ -81,7 +86,9 @@ impl TableDefinition {
             table.dropped_numbers = numbers.take(MAX_DROPPED_NUMBER_COUNT).collect();
         }
         parser.take_table_body(&mut table)?;
-        (table.constraints).retain(|constraint| !constraint.name.starts_with(RECHECK_PREFIX));
+        (table.constraints).retain(|it| {
+            !it.name.starts_with(RECHECK_PREFIX) && !it.name.starts_with(PADDING_GUARD_PREFIX)
+        });
         if let Some(index) = table.find_rowid_column()
             && table.columns[index].is_legacy
         {
@@ -161,6 +168,8 @@ impl TableDefinition {
             constraint: Some(key.kind),
             keys: key.columns.clone(),
             included_columns: key.included_columns.clone(),
+            options: IndexOptions::default()
+                .with_equal_nulls(key.has_equal_nulls, key.columns.len()),
             ..IndexDefinition::default()
         })
     }
@@ -263,8 +272,14 @@ impl TableDefinition {
                 .iter()
                 .filter_map(|it| self.render_recheck(it)),
         );
+        let items = items.chain(self.constraints.iter().filter_map(|constraint| {
+            let guard = constraint.get_foreign_key()?.render_padding_guard()?;
+            let name = quote_name(&format!("{PADDING_GUARD_PREFIX}{}", constraint.name));
+            Some(format!("CONSTRAINT {name} CHECK ({guard})"))
+        }));
         let marker = Marker {
             ignores_case: self.ignores_case,
+            is_dropped_at_commit: self.is_dropped_at_commit,
             is_unlogged: self.is_unlogged,
             materialization: self.materialization,
             ..Marker::default()
@@ -295,11 +310,8 @@ impl Parser<'_> {
     /// Consumes the columns, the constraints and SQLite's table options into `table`.
     pub fn take_table_body(&mut self, table: &mut TableDefinition) -> Result<(), SqlError> {
         self.take_parenthesized_list(|parser| {
-            if parser.is_at("LIKE") && !parser.is_stored {
-                return Err(create_unsupported_error(
-                    "CREATE TABLE (LIKE ...)",
-                    "List the columns.",
-                ));
+            if !parser.is_stored && parser.accept("LIKE") {
+                return parser.take_like_clause(table.columns.len());
             } else if !parser.is_at_table_constraint() {
                 table
                     .columns

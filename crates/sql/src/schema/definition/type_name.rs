@@ -8,7 +8,7 @@ use tenure_sql_core::errors::{abbreviate_text, create_type_error, create_unsuppo
 use tenure_sql_core::lexer::{Kind, Token};
 use tenure_sql_core::quoting::unquote_text;
 use tenure_sql_core::search_path::PUBLIC_SCHEMA;
-use tenure_sql_core::types::{Type, TypeBody, find_type, is_extension_type};
+use tenure_sql_core::types::{Type, TypeBody, UNBOUNDED_BIT_NAME, find_type, is_extension_type};
 
 use super::{Parser, join_items};
 
@@ -54,6 +54,7 @@ impl TypeName {
             Type::Any => Ok(Self::default()),
             // `character` means `character(1)`.
             Type::Char(None) => Ok(Self::from_word("bpchar")),
+            Type::BIT => Ok(Self::from_word(UNBOUNDED_BIT_NAME)),
             _ if data_type.has_internal_form() => Ok(Self {
                 resolved_type: Some(data_type),
                 ..Self::from_word(data_type.get_affinity())
@@ -86,7 +87,9 @@ impl TypeName {
         if let Some(data_type) = self.resolved_type.or_else(|| self.find_serial_type()) {
             return Ok(data_type);
         }
-        if self.words == ["\"char\""] {
+        if self.words == [UNBOUNDED_BIT_NAME] && self.modifiers.is_empty() {
+            return Ok(Type::BIT);
+        } else if self.words == ["\"char\""] {
             return Err(create_unsupported_error(
                 "the type \"char\"",
                 "Use char(1).",
@@ -204,10 +207,11 @@ impl Parser<'_> {
             ));
         }
         // Unlike a column, these have no types of SQLite's.
-        name.resolved_type.map_or_else(
+        let data_type = name.resolved_type.map_or_else(
             || Type::from_name(&name.get_folded_name(), &[]).and_then(|_| name.resolve_type()),
             Ok,
-        )
+        )?;
+        (self.session_schema).map_or(Ok(data_type), |it| it.check_type_version(data_type))
     }
 
     fn take_user_type(&mut self) -> Result<Option<TypeName>, SqlError> {
@@ -311,7 +315,7 @@ const LEGACY_NUMERIC_NAME: &str = "legacy numeric";
 pub(crate) fn encode_type(data_type: Type) -> String {
     match data_type {
         Type::Array(element) => encode_type(element.get_type()) + "[]",
-        Type::Char(None) => "bpchar".to_owned(),
+        Type::Char(None) | Type::BIT => data_type.format_cast_target(),
         Type::LegacyNumeric => LEGACY_NUMERIC_NAME.to_owned(),
         Type::Unknown => Type::Text.to_string(),
         _ => data_type
