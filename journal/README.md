@@ -27,6 +27,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Balancing threads](decisions/control-plane/thread-balancing.md)
 - [Usage accounting](decisions/control-plane/usage-accounting.md)
 - [The round trips of a wake](decisions/control-plane/wake-round-trips.md)
+- [A warm standby](decisions/control-plane/warm-standby.md)
 - [The time without commits when a zone fails](decisions/control-plane/zone-outages.md)
 - [Zones](decisions/control-plane/zones.md)
 
@@ -41,6 +42,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Snapshots and conflicts in the engine](decisions/engine/engine-isolation.md)
 - [Huge pages on compute](decisions/engine/huge-pages.md)
 - [The commit index keeps the keys of evicted commits](decisions/engine/key-log.md)
+- [A second thread writes a busy shard's sockets](decisions/engine/link-thread.md)
 - [Notifications are a queue in the writer's memory, which sessions read by position](decisions/engine/notifications.md)
 - [Warming a writer that has no predecessor](decisions/engine/prefetch.md)
 - [Short reads that miss the cache](decisions/engine/read-misses.md)
@@ -52,7 +54,6 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [How many short reads go to a worker](decisions/engine/worker-batch-length.md)
 - [Reads on worker threads](decisions/engine/worker-threads.md)
 - [Writes that miss the cache](decisions/engine/write-misses.md)
-- [A second thread writes a busy shard's sockets](decisions/engine/link-thread.md)
 - [The writer's cache misses](decisions/engine/writer-cache-misses.md)
 - [The writer's CPU with write buffers](decisions/engine/writer-cpu.md)
 

@@ -55,6 +55,7 @@ const DATABASE_FIELDS: &[Column] = &[
     ("Size", "/size"),
     ("Node", "/node"),
     ("Thread", "/thread"),
+    ("Standby node", "/standby_node"),
     ("Term", "/term"),
     ("Commit LSN", "/commit_lsn"),
     ("Sessions", "/session_count"),
@@ -79,6 +80,7 @@ const DATABASE_FIELDS: &[Column] = &[
     ("Default isolation", "/default_isolation"),
     ("Retention", "/retention"),
     ("Rebalance", "/rebalance"),
+    ("Standby", "/standby"),
     ("Latest handoff", "/handoff"),
     ("Notices", "/notices"),
 ];

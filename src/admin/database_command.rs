@@ -280,6 +280,11 @@ pub struct Settings {
     #[arg(long, value_name = "true|false|default", value_parser = parse_nullable_boolean)]
     #[serde(skip_serializing_if = "Option::is_none")]
     rebalance: Option<NullableBoolean>,
+    /// Whether another node keeps a copy of the writer's cache for a failover (initially auto, which
+    /// does so while the database is busy)
+    #[arg(long, value_name = "POLICY", value_parser = ["auto", "on", "off"])]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    standby: Option<String>,
     /// The most sessions at one time (initially 1000)
     #[arg(long, value_name = "N")]
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -172,6 +172,16 @@ impl FaultCluster {
         self.read_log(id).matches("registered incarnation").count()
     }
 
+    /// Returns 0 for a series that node `id` has not created yet.
+    pub async fn fetch_metric(&self, id: &str, series: &str) -> f64 {
+        let url = format!("{}/metrics", self.get_node(id).monitoring_url.unwrap());
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        let response = http.build().unwrap().get(url).send().await.unwrap();
+        let text = response.text().await.unwrap();
+        let mut values = (text.lines()).filter_map(|it| it.strip_prefix(series)?.strip_prefix(' '));
+        values.next().map_or(0.0, |value| value.parse().unwrap())
+    }
+
     pub fn list_all_node_ids(&self) -> Vec<String> {
         let nodes = self.manifest.nodes.iter();
         nodes.map(|node| node.id.clone()).collect()

@@ -34,6 +34,7 @@ mod partitions;
 mod planted_violations;
 mod random_mix;
 mod restarts;
+mod standbys;
 mod zones;
 
 use tenure_test_support as support;

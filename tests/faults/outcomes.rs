@@ -23,7 +23,7 @@ async fn start_shop() -> (FaultCluster, TestDatabase, Client) {
 }
 
 /// Returns whether `error` says that its transaction committed. It must say one or the other.
-fn has_committed(error: &Error) -> bool {
+pub fn has_committed(error: &Error) -> bool {
     let is_rolled_back = error.code().is_some_and(|code| code.code() == "40001");
     assert!(is_rolled_back || is_commit_confirmed(error), "{error:?}");
     !is_rolled_back
@@ -85,14 +85,8 @@ async fn request_in_the_socket_of_a_paused_writer_never_commits_after_its_40001(
     cluster.inject_fault(Fault::Pause, &node).await;
     let result = client.batch_execute("INSERT INTO items VALUES (1)").await;
     assert_eq!(get_sqlstate(&result), Some("40001"));
-    let url = format!(
-        "{}/metrics",
-        cluster.get_node("gateway-1").monitoring_url.unwrap()
-    );
-    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]);
-    let metrics = http.build().unwrap().get(url).send().await.unwrap();
-    let series = "tenure_gateway_lost_requests_total{outcome=\"rolled_back\"} 1\n";
-    assert!(metrics.text().await.unwrap().contains(series));
+    let series = "tenure_gateway_lost_requests_total{outcome=\"rolled_back\"}";
+    assert_eq!(cluster.fetch_metric("gateway-1", series).await, 1.0);
 
     cluster.heal_fault(Fault::Pause, &node).await;
     (cluster.kill_node(&cluster.get_writer_node(NAME).await)).await;

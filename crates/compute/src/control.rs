@@ -1,4 +1,4 @@
-//! Answers the controller's calls to one shard.
+//! Answers the calls of the controller and of standbys to one shard.
 
 use std::future::ready;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
 use crate::shard::Shard;
+use crate::standby::list_cached_pages;
 use crate::writer_handle::WriterHandle;
 
 /// After this time a stop is refused, while its preparation goes on.
@@ -48,6 +49,13 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
         }
         ComputeRequest::TakeLoad => ComputeResponse::Load(take_shard_load(shard)),
         ComputeRequest::TakeThreadLoad(()) => ComputeResponse::ThreadLoad(shard.take_thread_load()),
+        ComputeRequest::SetStandbys(specs) => {
+            shard.standbys.set_standbys(&shard.context, specs);
+            ComputeResponse::Done
+        }
+        ComputeRequest::ListCachedPages((id, range)) => (shard.context.directory.get_writer(id))
+            .and_then(|writer| list_cached_pages(&writer, range))
+            .map_or(ComputeResponse::Busy, ComputeResponse::CachedPages),
         ComputeRequest::GetUsage { recorded_id } => {
             let Some(incarnation) = shard.context.node.get_incarnation() else {
                 return ComputeResponse::Busy;

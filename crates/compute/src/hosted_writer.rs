@@ -21,6 +21,7 @@ use crate::context::ShardContext;
 use crate::divided_turn::DividedTurn;
 use crate::execution::{Credits, start_executions};
 use crate::handoff::{Candidacy, HostedFeed};
+use crate::standby::Standby;
 use crate::storage::WriterStorage;
 use crate::writer_handle::WriterHandle;
 
@@ -40,13 +41,15 @@ pub struct HostedWriter {
     credits: Rc<Credits>,
     /// Set while this writer hands off.
     feed: RefCell<Option<Rc<HostedFeed>>>,
+    /// The lost writer's standby, until the election has found the end of the log.
+    standby: Cell<Option<Standby>>,
     timer: Cell<Option<Timestamp>>,
     divided_turn: DividedTurn,
     has_exited: Cell<bool>,
 }
 
 impl HostedWriter {
-    pub fn new(context: &Rc<ShardContext>, spec: WriterSpec) -> Self {
+    pub fn new(context: &Rc<ShardContext>, spec: WriterSpec, standby: Option<Standby>) -> Self {
         let handle = Rc::new(WriterHandle::new(spec, Rc::clone(&context.scheduler)));
         let storage = Rc::new(WriterStorage::new(context, &handle));
         Self {
@@ -56,6 +59,7 @@ impl HostedWriter {
             context: Rc::clone(context),
             credits: Rc::default(),
             feed: RefCell::default(),
+            standby: Cell::new(standby),
             timer: Cell::new(None),
             divided_turn: DividedTurn::default(),
             has_exited: Cell::new(false),
@@ -243,6 +247,7 @@ impl HostedWriter {
                 let message = self.handle.get_machine().build_exit_message();
                 self.candidacy.report_outcome(message);
                 (self.context.scheduler).set_timer(self.handle.id, self.timer.take(), None);
+                self.standby.take();
                 self.has_exited.set(true);
             }
         }
@@ -321,6 +326,8 @@ impl HostedWriter {
     }
 
     async fn load_startup_image(self: Rc<Self>, lsn: Lsn) {
+        let promotion = (self.standby.take())
+            .map(|standby| standby.start_promotion(self.handle.get_log_source(), lsn));
         let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(5));
         let image = loop {
             match self
@@ -340,7 +347,11 @@ impl HostedWriter {
         if image.is_lsn_staged {
             (self.handle).update(|machine, _| machine.handle_staged_log_end());
         }
-        match self.storage.open_engine(image) {
+        let cache = match promotion {
+            Some(promotion) => promotion.take_cache(&image).await,
+            None => None,
+        };
+        match self.storage.open_engine(image, cache) {
             Ok(()) => self
                 .handle
                 .update(|machine, now| machine.handle_engine_opened(now)),

@@ -12,7 +12,7 @@
 //! | --- | --- |
 //! | `server`, `control`, `activity` | The shard's tasks and incoming connections |
 //! | `shard`, `hosted_writer`, `divided_turn` | Give each writer its turns, and perform its actions |
-//! | `execution`, `handoff` | Run a request; move an engine's state to a candidate |
+//! | `execution`, `handoff`, `standby` | Run a request; move an engine's state to a candidate; keep a copy of another node's cache |
 //! | `storage`, `prefetch`, `pacer`, `lending`, `load`, `thread_meter` | What the engine reads and writes through, and what it uses |
 //! | `context`, the links, `page_client`, `controller_calls`, `usage` | The connections and the usage buffer that a shard's writers share |
 //! | `writer_handle`, `wait_meter`, `scheduler`, `coalescing` | Report an event to a writer, and queue its turn |
@@ -43,6 +43,7 @@ mod session_directory;
 mod shard;
 mod size;
 mod spill_options;
+mod standby;
 mod storage;
 mod thread_meter;
 mod uploader_progress;

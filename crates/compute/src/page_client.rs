@@ -11,7 +11,7 @@ use tenure_engine::Prefetch;
 use tenure_node::links::Links;
 use tenure_node::{FailureTracker, OperatorChannel};
 use tenure_protocol::messages::page_server::{
-    PageServerError, PageServerRequest, PageServerResponse, PageServerService, ReadClass,
+    LogSource, PageServerError, PageServerRequest, PageServerResponse, PageServerService, ReadClass,
 };
 use tenure_protocol::page::{PageNumber, StartupImage};
 use tenure_protocol::{CatalogId, Lsn, NodeId, Peer, SqlError, SqlState};
@@ -173,21 +173,32 @@ impl PageClient {
     /// Asks one page server, once.
     pub async fn prefetch_pages(
         &self,
-        writer: &WriterHandle,
+        source: LogSource,
+        peers: Vec<Peer>,
         prefetch: &Prefetch,
     ) -> Result<Vec<Bytes>, ReadError> {
         let request = PageServerRequest::GetPages {
-            source: writer.get_log_source(),
+            source,
             lsn: prefetch.lsn,
             last_written_lsn: prefetch.last_written_lsn,
             page_numbers: prefetch.page_numbers.clone(),
             class: ReadClass::Prefetch,
         };
-        let peers = writer.get_page_servers().into_iter();
-        let peer = peers.min_by_key(|peer| self.rank_peer(peer));
+        extract_pages(
+            self.call_once(peers, &request).await?,
+            &prefetch.page_numbers,
+        )
+    }
+
+    /// Sends `request` to the best of `peers`.
+    pub async fn call_once(
+        &self,
+        peers: Vec<Peer>,
+        request: &PageServerRequest,
+    ) -> Result<PageServerResponse, ReadError> {
+        let peer = peers.into_iter().min_by_key(|peer| self.rank_peer(peer));
         let peer = peer.ok_or(ReadError::NoPageServer)?;
-        let response = self.call(&peer, &request, CALL_TIMEOUT).await?;
-        extract_pages(response, &prefetch.page_numbers)
+        self.call(&peer, request, CALL_TIMEOUT).await
     }
 
     pub async fn call(

@@ -118,20 +118,25 @@ async fn run_read(prefetcher: Rc<Prefetcher>, mut prefetch: Prefetch) {
     prefetcher.start_reads();
 }
 
+/// Charges `page_count` pages to the shard's rate limit, and waits until the earlier ones are within it.
+pub async fn pace_prefetch(context: &ShardContext, page_count: usize) {
+    let now = context.scheduler.get_time();
+    let start_time = context.next_prefetch_at.get().max(now);
+    (context.next_prefetch_at).set(start_time + TIME_PER_PAGE * page_count as u32);
+    tokio::time::sleep(start_time - now).await;
+}
+
 async fn fetch_and_cache_pages(
     context: &ShardContext,
     writer: &WriterHandle,
     prefetch: &Prefetch,
 ) -> Result<(), ReadError> {
-    let page_count = prefetch.page_numbers.len() as u32;
-    let now = context.scheduler.get_time();
-    let start_time = context.next_prefetch_at.get().max(now);
-    (context.next_prefetch_at).set(start_time + TIME_PER_PAGE * page_count);
-    tokio::time::sleep(start_time - now).await;
+    pace_prefetch(context, prefetch.page_numbers.len()).await;
     if writer.is_engine_closed() {
         return Ok(());
     }
-    let pages = context.pages.prefetch_pages(writer, prefetch).await?;
+    let (source, peers) = (writer.get_log_source(), writer.get_page_servers());
+    let pages = (context.pages.prefetch_pages(source, peers, prefetch)).await?;
     metrics::counter!("tenure_compute_prefetched_pages_total").increment(pages.len() as u64);
     if let Some(Err(error)) = (writer.get_engine()).map(|it| it.complete_prefetch(prefetch, &pages))
     {

@@ -12,6 +12,7 @@ use tenure_protocol::messages::thread_load::ThreadLoad;
 use crate::context::ShardContext;
 use crate::hosted_writer::HostedWriter;
 use crate::lending::Lender;
+use crate::standby::Standbys;
 use crate::thread_meter::ThreadMeter;
 
 const WRITER_GAUGE: &str = "tenure_compute_writers";
@@ -20,6 +21,7 @@ pub struct Shard {
     pub context: Rc<ShardContext>,
     pub load_reported_at: Cell<Timestamp>,
     pub lender: Lender,
+    pub standbys: Standbys,
     pub thread_meter: ThreadMeter,
     pub tombstones: RefCell<Tombstones>,
     writers: RefCell<FxHashMap<WriterId, Rc<HostedWriter>>>,
@@ -35,6 +37,7 @@ pub struct Shard {
 impl Shard {
     pub fn new(context: ShardContext) -> Self {
         Self {
+            standbys: Standbys::new(context.node.get_secret()),
             context: Rc::new(context),
             load_reported_at: Cell::default(),
             lender: Lender::default(),
@@ -62,7 +65,8 @@ impl Shard {
         node.bind_to_cluster();
         tracing::debug!(database = %spec.database, writer = %id, "creating a writer");
         metrics::gauge!(WRITER_GAUGE).increment(1);
-        let writer = Rc::new(HostedWriter::new(&self.context, spec));
+        let standby = self.standbys.take_standby(&spec);
+        let writer = Rc::new(HostedWriter::new(&self.context, spec, standby));
         self.context.directory.insert_writer(&writer.handle);
         self.writers.borrow_mut().insert(id, Rc::clone(&writer));
         Some(writer)

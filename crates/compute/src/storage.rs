@@ -10,7 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tenure_consensus::writer::Timestamp;
-use tenure_engine::{Database, DatabaseConfig, EngineError, Migration, SessionSignal, Storage};
+use tenure_engine::{
+    Database, DatabaseConfig, EngineError, Migration, SessionSignal, StandbyCache, Storage,
+};
 use tenure_node::{FailureTracker, wait_at_failpoint};
 use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::messages::compute_control::IndexPhase;
@@ -70,8 +72,12 @@ impl WriterStorage {
         }
     }
 
-    /// Opens the writer's engine at `image`, unless it has been opened or closed.
-    pub fn open_engine(self: &Rc<Self>, image: StartupImage) -> Result<(), EngineError> {
+    /// Opens the writer's engine at `image`, unless it has been opened or closed. `cache` must match `image`.
+    pub fn open_engine(
+        self: &Rc<Self>,
+        image: StartupImage,
+        cache: Option<StandbyCache>,
+    ) -> Result<(), EngineError> {
         self.writer.open_engine(|| {
             let resources = self.context.resources;
             let config = DatabaseConfig {
@@ -80,7 +86,11 @@ impl WriterStorage {
                 ..self.context.engine_config
             };
             (self.prefetcher).set_candidates(&image, resources.cache_size_bytes);
-            Database::open(config, image, Rc::clone(self) as Rc<dyn Storage>)
+            let storage = Rc::clone(self) as Rc<dyn Storage>;
+            match cache {
+                Some(cache) => cache.open_database(config, image, storage),
+                None => Database::open(config, image, storage),
+            }
         })
     }
 

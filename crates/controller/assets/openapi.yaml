@@ -590,6 +590,7 @@ components:
         session_state: { type: string, enum: [pin, migrate, default] }
         autoscale: { type: boolean, default: true }
         rebalance: { type: [boolean, "null"] }
+        standby: { type: string, enum: [auto, "on", "off"], default: auto }
         max_sessions: { type: integer, minimum: 1, maximum: 1000000, default: 1000 }
         concurrency_control: { type: string, enum: [lock, hybrid, optimistic], default: hybrid }
         default_isolation: { type: string, enum: [serializable, repeatable_read, read_committed, default] }
@@ -625,6 +626,7 @@ components:
         size: *size
         node: *optional_string
         thread: { type: [integer, "null"] }
+        standby_node: { type: [string, "null"] }
         notices: *strings
         term: *integer
         commit_lsn: *integer

@@ -52,7 +52,7 @@ mod workers;
 
 pub use config::DatabaseConfig;
 pub use connection::HotStatement;
-pub use database::{Database, Prefetch, ReleasedMemory, Statistics};
+pub use database::{Database, Prefetch, ReleasedMemory, StandbyCache, Statistics};
 pub use handoff::freeze::Blocker;
 pub use handoff::transfer::{
     TempExporter, TempImporter, TempPart, TransactionExporter, TransferFormat,

@@ -50,11 +50,12 @@ impl FeedTarget for EngineTarget {
     type Error = TargetError;
 
     fn open_engine(&mut self, lsn: Lsn, page_count: u32) -> Result<(), TargetError> {
-        Ok(self.storage.open_engine(StartupImage {
+        let image = StartupImage {
             lsn,
             page_count,
             ..StartupImage::default()
-        })?)
+        };
+        Ok(self.storage.open_engine(image, None)?)
     }
 
     fn get_head_lsn(&self) -> Result<Lsn, TargetError> {

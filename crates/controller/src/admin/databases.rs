@@ -22,7 +22,9 @@ use super::limits::{LimitFields, NullableField, deserialize_nullable};
 use super::overlapping_restores::wait_across_restores;
 use super::status::{DatabaseView, describe_database, send_to_writer};
 use super::{ApiError, ApiResult, JsonBody, NamedDatabase};
-use crate::catalog::{Catalog, Command, Database, DatabaseCommand, NewDatabase, SettingsPatch};
+use crate::catalog::{
+    Catalog, Command, Database, DatabaseCommand, NewDatabase, SettingsPatch, StandbyPolicy,
+};
 use crate::driver::Controller;
 
 const ACCESS_RECORD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -107,6 +109,7 @@ pub(super) struct CreateBody {
     autoscale: Option<bool>,
     #[serde(default, deserialize_with = "deserialize_nullable")]
     rebalance: Option<Option<bool>>,
+    standby: Option<StandbyPolicy>,
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
     default_isolation: Option<IsolationSetting>,
@@ -131,6 +134,7 @@ pub(super) struct UpdateBody {
     autoscale: Option<bool>,
     #[serde(default, deserialize_with = "deserialize_nullable")]
     rebalance: Option<Option<bool>>,
+    standby: Option<StandbyPolicy>,
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
     default_isolation: Option<IsolationSetting>,
@@ -227,6 +231,9 @@ pub(super) async fn build_new_database(
         rebalancing: (body.rebalance.map(Into::into))
             .or(ancestor.map(|ancestor| ancestor.rebalancing))
             .unwrap_or_default(),
+        standby_policy: (body.standby)
+            .or(ancestor.map(|ancestor| ancestor.standby_policy))
+            .unwrap_or_default(),
         retention_ms: body.retention_ms.unwrap_or(retention_ms),
         acceptor_count: controller.acceptors_per_database,
     });
@@ -309,6 +316,7 @@ pub(super) async fn update_database(
         limits: limit_fields.build_patch(&controller)?,
         is_autoscaled: body.autoscale,
         rebalancing: body.rebalance.map(Into::into),
+        standby_policy: body.standby,
     });
     controller.propose_edit(id, command).await?;
     wait_at_failpoint("edit-committed").await;

@@ -22,7 +22,7 @@ use super::handoff_view::{HandoffView, build_handoff_view};
 use super::load_notices::list_database_notices;
 use super::overlapping_restores::run_across_restores;
 use super::usage::UsageView;
-use crate::catalog::{Catalog, Database};
+use crate::catalog::{Catalog, Database, StandbyPolicy};
 use crate::driver::{Controller, LoadSample};
 use crate::requests::list_sessions;
 
@@ -53,6 +53,7 @@ pub(super) struct DatabaseView {
     size: Size,
     node: Option<NodeId>,
     thread: Option<u16>,
+    standby_node: Option<NodeId>,
     term: Term,
     commit_lsn: Lsn,
     session_count: usize,
@@ -65,6 +66,7 @@ pub(super) struct DatabaseView {
     session_state: SessionStatePolicy,
     autoscale: bool,
     rebalance: Option<bool>,
+    standby: StandbyPolicy,
     max_sessions: u32,
     concurrency_control: ConcurrencyControl,
     default_isolation: IsolationLevel,
@@ -219,6 +221,7 @@ fn build_database_view(
         size: database.size,
         node: assignment.map(|assignment| assignment.writer.location.node.id.clone()),
         thread: assignment.map(|assignment| assignment.writer.location.shard),
+        standby_node: assignment.and_then(|it| Some(it.standby.as_ref()?.node.clone())),
         term: assignment.map_or(database.newest_term, |assignment| assignment.grant.term),
         commit_lsn: status.map_or(seal.lsn, |status| status.commit_lsn),
         session_count: status.map_or(0, |status| status.session_count as usize),
@@ -230,6 +233,7 @@ fn build_database_view(
         session_state: database.settings.session_state,
         autoscale: database.is_autoscaled,
         rebalance: database.rebalancing.get_setting(),
+        standby: database.standby_policy,
         max_sessions: database.settings.max_sessions,
         concurrency_control: database.settings.concurrency_control,
         default_isolation: database.settings.default_isolation.level,

@@ -15,8 +15,8 @@ use tenure_protocol::{
 
 use super::logins::MAX_LOGIN_COUNT;
 use super::{
-    Cleanup, FailoverBatch, HandoffRequest, Health, HistoryCommand, LinkFaults, Placement,
-    ProposalTime, Rebalancing, RestoreStep, ShardUsage,
+    Cleanup, ComputeShard, FailoverBatch, HandoffRequest, Health, HistoryCommand, LinkFaults,
+    Placement, ProposalTime, Rebalancing, RestoreStep, ShardUsage, StandbyPolicy,
 };
 
 /// What the Raft log stores for one command.
@@ -121,6 +121,7 @@ pub struct NewDatabase {
     pub inherits_session_state: bool,
     pub is_autoscaled: bool,
     pub rebalancing: Rebalancing,
+    pub standby_policy: StandbyPolicy,
     pub retention_ms: u64,
     pub acceptor_count: usize,
 }
@@ -137,6 +138,7 @@ pub struct SettingsPatch {
     pub limits: LimitsPatch,
     pub is_autoscaled: Option<bool>,
     pub rebalancing: Option<Rebalancing>,
+    pub standby_policy: Option<StandbyPolicy>,
     pub retention_ms: Option<u64>,
 }
 
@@ -231,6 +233,8 @@ pub enum DatabaseCommand {
     },
     /// Also has the gateways close the login's sessions.
     DeleteLogin(String),
+    /// Adds, moves or removes the standby of this writer.
+    SetStandby(WriterId, Option<ComputeShard>),
 }
 
 pub type Outcome = Result<Effect, CatalogError>;

@@ -1,6 +1,6 @@
 //! One database's entry in the catalog.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::controller::ScramVerifier;
 use tenure_protocol::messages::gateway_control::Revocation;
@@ -11,7 +11,7 @@ use tenure_protocol::{
 };
 use thin_vec::ThinVec;
 
-use super::{History, Lineage, Usage};
+use super::{ComputeShard, History, Lineage, Usage};
 
 /// The lists that are usually empty take one word each, so that an entry fits an allocation of 512 bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +28,7 @@ pub struct Database {
     pub inherits_session_state: bool,
     pub is_autoscaled: bool,
     pub rebalancing: Rebalancing,
+    pub standby_policy: StandbyPolicy,
     pub is_suspended: bool,
     /// The last revision that changed what a writer is configured with.
     pub config_revision: Revision,
@@ -78,6 +79,17 @@ impl Rebalancing {
     }
 }
 
+/// When the database has a [standby](Assignment::standby) while it is awake.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StandbyPolicy {
+    /// While it is busy.
+    #[default]
+    Auto,
+    On,
+    Off,
+}
+
 /// The page server process that may upload the database's layers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Uploader {
@@ -120,6 +132,9 @@ pub struct Assignment {
     pub failed_start_count: u32,
     pub candidate: Option<Candidate>,
     pub stop: Option<Stop>,
+    /// The thread that keeps a copy of the writer's cache, and is preferred in a failover. It is only a
+    /// hint, so its node may be down or removed.
+    pub standby: Option<ComputeShard>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -62,6 +62,7 @@ impl Editor<'_> {
             DatabaseCommand::Wake => self.wake_database()?,
             DatabaseCommand::MarkLost(writer) => self.mark_lost(writer)?,
             DatabaseCommand::FailOver(writer) => self.fail_over(writer)?,
+            DatabaseCommand::SetStandby(writer, shard) => self.set_standby(writer, shard)?,
             DatabaseCommand::BeginStop(writer) => self.begin_stop(writer)?,
             DatabaseCommand::AbandonStop { stop } => self.take_stop(stop).map(drop)?,
             DatabaseCommand::Seal {
@@ -148,6 +149,7 @@ impl Editor<'_> {
             || (database.inherits_session_state && patch.session_state.is_none());
         database.is_autoscaled = patch.is_autoscaled.unwrap_or(database.is_autoscaled);
         database.rebalancing = patch.rebalancing.unwrap_or(database.rebalancing);
+        database.standby_policy = patch.standby_policy.unwrap_or(database.standby_policy);
         database.history.retention_ms = patch.retention_ms.unwrap_or(database.history.retention_ms);
         database.config_revision = self.revision;
     }

@@ -5,7 +5,9 @@ use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::{ClusterVersion, Lsn, Revision, Term, WriterId};
 
 use super::editor::{EditResult, Editor};
-use super::{Assignment, CatalogError, Cleanup, Database, Effect, Lifecycle, Outcome, Stop};
+use super::{
+    Assignment, CatalogError, Cleanup, ComputeShard, Database, Effect, Lifecycle, Outcome, Stop,
+};
 
 impl Database {
     pub(super) fn cancel_wake_request(&mut self) {
@@ -75,6 +77,7 @@ impl Editor<'_> {
             failed_start_count: 0,
             candidate: None,
             stop: None,
+            standby: None,
         }));
         self.get_assignment_mut()
     }
@@ -174,6 +177,19 @@ impl Editor<'_> {
             assignment.failed_start_count = old.failed_start_count.saturating_add(1);
         }
         self.end_handoff_if_cancelling();
+        Ok(())
+    }
+
+    pub(super) fn set_standby(
+        &mut self,
+        writer: WriterId,
+        shard: Option<ComputeShard>,
+    ) -> EditResult {
+        let assignment = self.get_assignment_mut()?;
+        if assignment.writer.location.id != writer {
+            return Err(CatalogError::Stale);
+        }
+        assignment.standby = shard;
         Ok(())
     }
 

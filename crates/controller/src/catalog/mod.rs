@@ -55,7 +55,8 @@ pub use command::{
 };
 pub use database::{
     Assignment, Candidate, Cleanup, Database, Handoff, HandoffReason, HandoffRequest,
-    HandoffRequester, HandoffState, Instance, Lifecycle, Rebalancing, Stop, Uploader,
+    HandoffRequester, HandoffState, Instance, Lifecycle, Rebalancing, StandbyPolicy, Stop,
+    Uploader,
 };
 use database_table::DatabaseTable;
 use editor::Editor;

@@ -21,7 +21,7 @@ pub struct Placement {
     pub page_servers: Option<ReplicaChange>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ComputeShard {
     pub node: NodeId,
     pub shard: u16,
@@ -55,6 +55,11 @@ impl Placement {
 }
 
 impl ComputeShard {
+    /// A node may have restarted with fewer shards.
+    pub fn is_on_node(&self, node: &NodeEntry) -> bool {
+        *node.get_id() == self.node && self.shard < node.registration.shard_count
+    }
+
     pub(super) fn build_instance(&self, nodes: &Nodes, id: WriterId) -> Instance {
         let node = &nodes[&self.node];
         Instance {

@@ -74,6 +74,7 @@ impl Database {
             inherits_session_state: self.inherits_session_state,
             is_autoscaled: self.is_autoscaled,
             rebalancing: self.rebalancing,
+            standby_policy: self.standby_policy,
             retention_ms: self.history.retention_ms,
             acceptor_count: match self.lifecycle {
                 Lifecycle::Deleted => default_acceptor_count,
@@ -193,6 +194,7 @@ impl Catalog {
             inherits_session_state: entry.inherits_session_state,
             is_autoscaled: entry.is_autoscaled,
             rebalancing: entry.rebalancing,
+            standby_policy: entry.standby_policy,
             is_suspended: entry.is_suspended,
             newest_term: entry.newest_term.next(),
             usage: self.get_usage(entry),

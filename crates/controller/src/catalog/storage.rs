@@ -30,6 +30,7 @@ pub(super) fn place_database(
         inherits_session_state: new_database.inherits_session_state,
         is_autoscaled: new_database.is_autoscaled,
         rebalancing: new_database.rebalancing,
+        standby_policy: new_database.standby_policy,
         is_suspended: false,
         logins: Default::default(),
         lineage: None,

@@ -1,4 +1,4 @@
-//! Runs the autoscaler: collects each compute shard's load, and proposes what the policy decides.
+//! Runs the autoscaler and the standbys' planner: collects each compute shard's load, and proposes what they decide.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -12,9 +12,10 @@ use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::Controller;
 use super::load_history::HistoryRecorder;
-use crate::catalog::{Catalog, DatabaseCommand};
+use crate::catalog::{Catalog, ComputeShard, Database, DatabaseCommand, NodeEntry};
 use crate::planner::{
-    Autoscaler, FIRST_WITH_THREAD_LOADS, SAMPLE_INTERVAL, THREAD_SAMPLE_INTERVAL, ThreadReports,
+    Autoscaler, FIRST_WITH_THREAD_LOADS, LoadReports, SAMPLE_INTERVAL, StandbyPlanner,
+    THREAD_SAMPLE_INTERVAL, ThreadReports,
 };
 
 /// Below the sample interval, so that one silent node delays no later round.
@@ -23,22 +24,21 @@ const THREAD_POLL_TIMEOUT: Duration = Duration::from_millis(200);
 struct Scaling {
     controller: Arc<Controller>,
     autoscaler: Mutex<Autoscaler>,
+    standbys: Mutex<StandbyPlanner>,
     origin: Instant,
 }
 
 pub(super) async fn scale_databases(controller: Arc<Controller>) -> Infallible {
-    let mut autoscaler = Autoscaler::new(controller.scale_down_after);
-    controller.scan_catalog(|catalog| {
-        let awake = catalog
-            .iter_active_entries()
-            .filter(|it| it.get_assignment().is_some());
-        awake.for_each(|database| autoscaler.watch_database(database));
-    });
     let scaling = Scaling {
+        autoscaler: Mutex::new(Autoscaler::new(controller.scale_down_after)),
+        standbys: Mutex::default(),
         controller,
-        autoscaler: Mutex::new(autoscaler),
         origin: Instant::now(),
     };
+    scaling.controller.scan_catalog(|catalog| {
+        let entries = catalog.iter_active_entries();
+        scaling.watch_databases(entries.filter(|it| it.get_assignment().is_some()));
+    });
     tokio::select! {
         never = scaling.run_rounds() => never,
         never = scaling.run_thread_rounds() => never,
@@ -52,6 +52,14 @@ fn create_timer(period: Duration) -> Interval {
 }
 
 impl Scaling {
+    fn watch_databases<'a>(&self, databases: impl Iterator<Item = &'a Database>) {
+        let (mut autoscaler, mut standbys) = (self.autoscaler.lock(), self.standbys.lock());
+        for database in databases {
+            autoscaler.watch_database(database);
+            standbys.watch_database(database);
+        }
+    }
+
     async fn run_rounds(&self) -> Infallible {
         let (controller, mut timer) = (&self.controller, create_timer(SAMPLE_INTERVAL));
         let mut recorder = HistoryRecorder::start(controller);
@@ -60,17 +68,33 @@ impl Scaling {
             let reports = controller.collect_load().await;
             let changed = std::mem::take(&mut *controller.changed_databases.lock());
             let commands = controller.scan_catalog(|catalog| {
-                let mut autoscaler = self.autoscaler.lock();
-                let databases = changed
-                    .iter()
-                    .copied()
-                    .filter_map(|id| catalog.get_database(id));
-                databases.for_each(|database| autoscaler.watch_database(database));
-                autoscaler.plan_round(catalog, &reports, self.origin.elapsed())
+                self.watch_databases(changed.iter().filter_map(|id| catalog.get_database(*id)));
+                (self.autoscaler.lock()).plan_round(catalog, &reports, self.origin.elapsed())
             });
-            self.propose_commands(commands).await;
+            tokio::join!(
+                self.propose_commands(commands),
+                self.update_standbys(&reports)
+            );
             recorder.record_round(&changed, &reports).await;
         }
+    }
+
+    async fn update_standbys(&self, reports: &LoadReports) {
+        let controller = &self.controller;
+        if controller.read_catalog(Catalog::get_version) < StandbyPlanner::FIRST_VERSION {
+            return;
+        }
+        let commands = controller.scan_catalog(|it| self.standbys.lock().plan_round(it, reports));
+        self.propose_commands(commands).await;
+        let specs = controller.scan_catalog(|it| self.standbys.lock().list_specs(it));
+        let build_request = |node: &NodeEntry, shard| {
+            let node = node.get_id().clone();
+            let specs = specs.get(&ComputeShard { node, shard });
+            ComputeRequest::SetStandbys(specs.cloned().unwrap_or_default())
+        };
+        controller
+            .poll_shards(build_request, THREAD_POLL_TIMEOUT)
+            .await;
     }
 
     async fn run_thread_rounds(&self) -> Infallible {

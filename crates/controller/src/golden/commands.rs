@@ -199,6 +199,7 @@ impl CommandGenerator {
             inherits_session_state: self.draw_bool(),
             is_autoscaled: self.draw_bool(),
             rebalancing: Rebalancing::default(),
+            standby_policy: StandbyPolicy::default(),
             retention_ms: 1,
             acceptor_count: 3,
         }
@@ -432,6 +433,9 @@ impl CommandGenerator {
                 is_autoscaled: self.choose_optional([false, true]),
                 rebalancing: (self.version >= ClusterVersion(7))
                     .then(|| self.choose_optional([false, true]).into()),
+                standby_policy: (self.version >= ClusterVersion(7))
+                    .then(|| self.choose_item([StandbyPolicy::On, StandbyPolicy::Off]))
+                    .flatten(),
                 retention_ms: self.choose_optional(1..9),
             }),
             30 if self.version >= ClusterVersion(5) => match database.logins.first() {
@@ -450,6 +454,10 @@ impl CommandGenerator {
                 DatabaseCommand::SetSuspended(self.draw_below(4) == 0)
             }
             3..7 => DatabaseCommand::Wake,
+            7 if self.version >= ClusterVersion(7) && self.draw_bool() => {
+                let node = instance?.location.node.id.clone();
+                DatabaseCommand::SetStandby(writer?, Some(ComputeShard { node, shard: 0 }))
+            }
             7 => DatabaseCommand::MarkLost(writer?),
             8..11 => DatabaseCommand::FailOver(writer?),
             11 => DatabaseCommand::BeginStop(writer?),

@@ -24,7 +24,8 @@ fn has_batches(catalog: &Catalog) -> bool {
     catalog.get_version() >= ClusterVersion(7) && !catalog.is_restoring()
 }
 
-/// Returns the databases to fail over in batches: the largest first, and then those with a waiting client.
+/// Returns the databases to fail over in batches: the largest first, and then those that are busy
+/// enough for a standby or have a waiting client.
 pub fn list_lost_databases(
     catalog: &Catalog,
     has_waiting_client: impl Fn(DatabaseId) -> bool,
@@ -36,7 +37,13 @@ pub fn list_lost_databases(
     let databases = (catalog.iter_active_entries())
         .take_while(|_| has_batches(catalog))
         .filter(|database| database.get_assignment().is_some_and(is_lost));
-    let rank = |it: &Database| (Reverse((it.size, has_waiting_client(it.id))), it.id);
+    let rank = |it: &Database| {
+        let has_standby = it.get_assignment().is_some_and(|it| it.standby.is_some());
+        (
+            Reverse((it.size, has_standby || has_waiting_client(it.id))),
+            it.id,
+        )
+    };
     let mut ranks = Vec::from_iter(databases.map(rank));
     ranks.sort_unstable();
     ranks.into_iter().map(|(_, id)| id).collect()

@@ -8,6 +8,7 @@
 //!
 //! [`FailureDetector`] turns probe results into the health of nodes and links.
 //! [`Admission`] decides when a wake may start, and [`Autoscaler`] when a database changes its size.
+//! [`StandbyPlanner`] decides which databases have a standby.
 //! [`Placer`] chooses the nodes for each command, and [`ZoneAudit`] finds what a zone's loss would harm.
 //! [`ScanQueue`] paces the passes after a node's change, and [`RepairQueue`] the copies that replace lost acceptors.
 
@@ -26,6 +27,7 @@ mod pass;
 mod placement;
 mod repair_queue;
 mod scan_queue;
+mod standbys;
 mod stop;
 mod suspension;
 mod writer;
@@ -58,6 +60,7 @@ pub use placement::{
 };
 pub use repair_queue::RepairQueue;
 pub use scan_queue::ScanQueue;
+pub use standbys::StandbyPlanner;
 pub use zone_audit::{AUDIT_STEP_INTERVAL, ZoneAudit};
 pub use zone_report::ZoneReport;
 

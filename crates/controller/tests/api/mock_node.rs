@@ -194,6 +194,8 @@ impl MockNode {
             }
             ComputeRequest::TakeLoad => ComputeResponse::Load(Default::default()),
             ComputeRequest::TakeThreadLoad(_) => ComputeResponse::ThreadLoad(Default::default()),
+            ComputeRequest::SetStandbys(_) => ComputeResponse::Done,
+            ComputeRequest::ListCachedPages(_) => ComputeResponse::Busy,
             ComputeRequest::GetUsage { .. } => ComputeResponse::Usage(Default::default()),
             ComputeRequest::CountLateReaders => ComputeResponse::LateReaderCount(0),
             ComputeRequest::GetOldestSnapshot(_) => ComputeResponse::OldestSnapshot(Lsn::ZERO),

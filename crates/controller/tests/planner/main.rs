@@ -24,6 +24,7 @@ mod restoration;
 mod restore_in_place;
 mod script;
 mod simulated_day;
+mod standbys;
 mod storage;
 mod suspension;
 mod usage;

@@ -91,6 +91,7 @@ pub fn build_create_command(name: &str) -> Command {
         inherits_session_state: true,
         is_autoscaled: true,
         rebalancing: Default::default(),
+        standby_policy: Default::default(),
         retention_ms: 86_400_000,
         acceptor_count: 3,
     }))

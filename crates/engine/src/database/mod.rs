@@ -3,6 +3,7 @@
 mod deallocation;
 mod long_statements;
 mod prefetch;
+mod standby;
 mod statistics;
 
 use std::cell::RefCell;
@@ -20,6 +21,7 @@ use tenure_runtime::task::Interrupt;
 
 pub use self::deallocation::ReleasedMemory;
 pub use self::prefetch::Prefetch;
+pub use self::standby::StandbyCache;
 use crate::ddl::migration::Migrator;
 use crate::handoff::transfer::StagedTransactions;
 use crate::request::{DirectBatch, QueuedBatch, WorkerBatch, execute_batch, execute_request};
@@ -66,6 +68,15 @@ pub struct Statistics {
     pub shadowed_statement_count: u64,
 }
 
+fn create_cache(config: &DatabaseConfig, image: &StartupImage) -> PageCache {
+    PageCache::new(
+        image.lsn,
+        image.page_count,
+        config.cache_size_bytes,
+        config.node_memory,
+    )
+}
+
 impl Database {
     /// Starts at `image.lsn`. LSN 0 with no pages is an empty database.
     pub fn open(
@@ -73,13 +84,18 @@ impl Database {
         image: StartupImage,
         storage: Rc<dyn Storage>,
     ) -> Result<Self, EngineError> {
+        let cache = create_cache(&config, &image);
+        Self::open_with_cache(config, image, storage, cache)
+    }
+
+    /// The head of `cache` is `image.lsn`.
+    fn open_with_cache(
+        config: DatabaseConfig,
+        image: StartupImage,
+        storage: Rc<dyn Storage>,
+        cache: PageCache,
+    ) -> Result<Self, EngineError> {
         initialize_sqlite()?;
-        let cache = PageCache::new(
-            image.lsn,
-            image.page_count,
-            config.cache_size_bytes,
-            config.node_memory,
-        );
         let store = Rc::new(PageStore::new(
             cache,
             storage,

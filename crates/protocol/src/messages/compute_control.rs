@@ -3,14 +3,17 @@
 //! The controller only sets these operations in motion. A writer drives its own election and
 //! handoff, and reports through [`super::controller`].
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::handoff::PhaseDurations;
 use super::session::PinReason;
+use super::standby::{CachedPages, StandbySpec};
 use super::thread_load::ThreadLoad;
 use super::usage::{UsageReport, UsageReportId};
+use crate::page::PageNumber;
 use crate::service::define_service;
 use crate::version::{FieldSince, VariantSince};
 use crate::{
@@ -51,6 +54,12 @@ pub enum ComputeRequest {
     /// Reports on the shard's thread since the previous call.
     #[serde(with = "VariantSince::<7>")]
     TakeThreadLoad(()),
+    /// Lists all standbys that the shard should have. The leader repeats it each second.
+    #[serde(with = "VariantSince::<7>")]
+    SetStandbys(Vec<StandbySpec>),
+    /// A standby asks which of these pages the writer has cached. `Busy` means that it does not serve yet.
+    #[serde(with = "VariantSince::<7>")]
+    ListCachedPages((WriterId, Range<PageNumber>)),
 }
 
 /// The settings of a writer that can change while it runs. The highest revision wins.
@@ -276,4 +285,6 @@ pub enum ComputeResponse {
     LeasesUnknown,
     #[serde(with = "VariantSince::<7>")]
     ThreadLoad(ThreadLoad),
+    #[serde(with = "VariantSince::<7>")]
+    CachedPages(CachedPages),
 }

@@ -25,5 +25,6 @@ pub mod log_feed;
 pub mod page_server;
 pub mod probe;
 pub mod session;
+pub mod standby;
 pub mod thread_load;
 pub mod usage;

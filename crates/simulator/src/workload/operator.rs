@@ -53,6 +53,7 @@ pub fn build_create_command(name: &str, settings: DatabaseSettings) -> Command {
         inherits_session_state: false,
         is_autoscaled: false,
         rebalancing: Default::default(),
+        standby_policy: Default::default(),
         retention_ms: 86_400_000,
         acceptor_count: 3,
     }))

@@ -78,6 +78,7 @@ store_enums! {
         51 since 5 => LocalizePageServers,
         60 since 5 => CreateLogin { name, verifier, access },
         61 since 5 => DeleteLogin(name),
+        70 since 7 => SetStandby(writer, shard),
     }
     WriterRequest {
         0 => RenewTerm { held_term, is_final_lsn_outstanding },
@@ -131,6 +132,7 @@ store_enums! {
         7 since 7 => SlowHost, 8 since 7 => WriterCount, 9 since 7 => ClientZone,
     }
     Rebalancing { 0 => FollowAutoscale, 1 since 7 => On, 2 since 7 => Off }
+    StandbyPolicy { 0 => Auto, 1 since 7 => On, 2 since 7 => Off }
     HandoffState { 0 => InProgress, 1 => Cancelling, 2 => Completed, 3 => Cancelled, 4 => Failed }
 
     Health { 0 => Up, 1 => Down, 2 => Expired }
@@ -194,14 +196,14 @@ store_structs! {
         next_acceptors, leaving_acceptors, page_servers, uploader, lifecycle, history, handoffs,
         cleanups, inherits_session_state since 2 = has_initial_policy(settings),
         usage since 2, is_suspended since 3, logins since 5, lineage since 5,
-        rebalancing since 7,
+        rebalancing since 7, standby_policy since 7,
     }
     Login { name, verifier, grant }
     LoginGrant { id, access }
     NewDatabase {
         name, verifier, size, settings, is_autoscaled, retention_ms, acceptor_count,
         inherits_session_state since 2 = has_initial_policy(settings),
-        rebalancing since 7,
+        rebalancing since 7, standby_policy since 7,
     }
     ScramVerifier { salt, iteration_count, stored_key, server_key }
     DatabaseSettings {
@@ -221,10 +223,12 @@ store_structs! {
         resets_session_state since 2 = session_state == Some(SessionStatePolicy::Pin),
         default_isolation since 5,
         limits since 5,
-        rebalancing since 7,
+        rebalancing since 7, standby_policy since 7,
     }
 
-    Assignment { writer, grant, serving_term, lost_writer, failed_start_count, candidate, stop }
+    Assignment {
+        writer, grant, serving_term, lost_writer, failed_start_count, candidate, stop, standby since 7,
+    }
     Instance { location, node_incarnation, is_marked_lost }
     WriterLocation { id, node, shard }
     TermGrant { term, issued_at, membership, consumed_seal, acceptor_incarnations since 4 }

@@ -64,6 +64,9 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
             },
             ..SettingsPatch::default()
         }))),
+        ("turn_standby_on", edit(Edit::UpdateSettings(SettingsPatch { standby_policy: Some(StandbyPolicy::On), ..SettingsPatch::default() }))),
+        ("turn_standby_off", edit(Edit::UpdateSettings(SettingsPatch { standby_policy: Some(StandbyPolicy::Off), ..SettingsPatch::default() }))),
+        ("set_standby", edit(Edit::SetStandby(WriterId(701), Some(ComputeShard { node: "c2".into(), shard: 702 })))),
         ("turn_rebalancing_on", edit(Edit::UpdateSettings(SettingsPatch { rebalancing: Some(Rebalancing::On), ..SettingsPatch::default() }))),
         ("turn_rebalancing_off", edit(Edit::UpdateSettings(SettingsPatch { rebalancing: Some(Rebalancing::Off), ..SettingsPatch::default() }))),
         ("move_for_high_cpu", request_move(HandoffReason::HighCpu)),
@@ -507,6 +510,7 @@ fn build_settings_patch() -> SettingsPatch {
         limits: LimitsPatch::default(),
         is_autoscaled: Some(true),
         rebalancing: None,
+        standby_policy: None,
         retention_ms: Some(52),
     }
 }
@@ -520,6 +524,7 @@ fn build_definition() -> NewDatabase {
         inherits_session_state: true,
         is_autoscaled: false,
         rebalancing: Rebalancing::default(),
+        standby_policy: StandbyPolicy::default(),
         retention_ms: 53,
         acceptor_count: 3,
     }
@@ -535,6 +540,7 @@ fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
         inherits_session_state: true,
         is_autoscaled: true,
         rebalancing: Rebalancing::default(),
+        standby_policy: StandbyPolicy::default(),
         is_suspended: false,
         logins: thin_vec![],
         lineage: None,
@@ -608,6 +614,7 @@ fn build_assignment() -> Assignment {
             is_wake_requested: true,
             is_seal_deferred: false,
         }),
+        standby: None,
     }
 }
 

@@ -43,8 +43,10 @@ impl Placer {
         let faulty_peers = BTreeSet::from_iter(compute_nodes.flat_map(|it| it.link_faults.keys()));
         let describe_database = |id: &DatabaseId| {
             let database: &Database = catalog.get_database(*id)?;
-            let writer = &database.get_assignment()?.writer.location;
+            let assignment = database.get_assignment()?;
+            let writer = &assignment.writer.location;
             let needs_own_choice = database.size > Size::Small
+                || assignment.standby.is_some()
                 || pending_loads.demands.is_busy(*id)
                 || database.get_active_handoff().is_some()
                 || database

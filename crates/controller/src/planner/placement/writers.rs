@@ -73,16 +73,21 @@ impl<'a> Fleet<'a> {
         let page_server = page_servers.find(|node| node.is_up() && !is_avoided(node));
         let preferred_zone =
             client_zone.or(previous.and(page_server).and_then(NodeEntry::get_zone));
-        self.choose_shard(database.id, preferred_zone, |node| {
+        let standby = database.get_assignment().and_then(|it| it.standby.as_ref());
+        let has_standby = |node: &NodeEntry| standby.is_some_and(|it| it.is_on_node(node));
+        let chosen = self.choose_shard(database.id, preferred_zone, |node| {
             let links = self.nodes.get_connectivity(&node.link_faults, database);
             Some((
                 (links.count_cuts(), node.is_draining, links.rank()),
                 handoff.is_some_and(|handoff| !handoff.accepts_node(node)),
                 self.rank_capacity(node, database.size),
+                !has_standby(node),
                 (links.sort_grades(), links.controllers),
                 is_avoided(node),
             ))
-        })
+        })?;
+        let standby = standby.filter(|_| has_standby(&self.nodes[&chosen.node]));
+        Some(standby.cloned().unwrap_or(chosen))
     }
 
     pub(super) fn choose_candidate(

@@ -204,6 +204,8 @@ impl Call for ComputeRequest {
                 .map_or(ComputeResponse::Busy, ComputeResponse::OldestSnapshot),
             Self::TakeLoad
             | Self::TakeThreadLoad(_)
+            | Self::SetStandbys(_)
+            | Self::ListCachedPages(_)
             | Self::GetUsage { .. }
             | Self::CountLateReaders => {
                 unreachable!("the simulated controller never sends {self:?}")
