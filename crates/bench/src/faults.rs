@@ -59,6 +59,8 @@ pub struct FaultReport {
     /// From the signal to the first commit of a request that arrived after it. For a writer, this
     /// is the time to replace it.
     pub next_commit_ms: Vec<f64>,
+    /// From the signal until commits have 90% of their earlier rate.
+    pub rate_recovery_ms: Vec<f64>,
     pub longest_waits_ms: Vec<f64>,
     pub recovery_longest_waits_ms: Vec<f64>,
     /// In both windows of all injections.
@@ -245,6 +247,7 @@ pub fn create_reports(measurements: &[FaultMeasurement], result: &LoadResult) ->
             None => reports.push_mut(FaultReport {
                 fault: *fault,
                 next_commit_ms: Vec::new(),
+                rate_recovery_ms: Vec::new(),
                 longest_waits_ms: Vec::new(),
                 recovery_longest_waits_ms: Vec::new(),
                 error_counts: BTreeMap::new(),
@@ -261,6 +264,8 @@ pub fn create_reports(measurements: &[FaultMeasurement], result: &LoadResult) ->
             .push(convert_to_ms(Duration::from_nanos(
                 next_commit_ns - window_ns.start,
             )));
+        let rate_recovery = result.waits.compute_rate_recovery(window_ns.clone());
+        report.rate_recovery_ms.push(convert_to_ms(rate_recovery));
         report.longest_waits_ms.push(get_longest_ms(outage_ns));
         report
             .recovery_longest_waits_ms

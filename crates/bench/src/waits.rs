@@ -6,6 +6,11 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+const RATE_BASELINE_NS: u64 = 2_000_000_000;
+/// A rate has recovered once it holds in each of these windows. The short one excludes the outage's end.
+const RATE_WINDOWS_NS: [u64; 2] = [20_000_000, 500_000_000];
+const RATE_STEP_NS: usize = 10_000_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wait {
     pub scheduled_ns: u64,
@@ -69,6 +74,25 @@ impl Waits {
         Percentiles::from_samples(waits.iter().map(Wait::get_duration))
     }
 
+    /// Returns the time from the start of `window_ns` until commits have 90% of their earlier rate again, or
+    /// the window's length if they never do.
+    pub fn compute_rate_recovery(&self, window_ns: Range<u64>) -> Duration {
+        let commits = self.waits.iter().filter(|wait| wait.is_committed);
+        let mut commit_times = Vec::from_iter(commits.map(|wait| wait.complete_ns));
+        commit_times.sort_unstable();
+        let count_commits = |start_ns: u64, length_ns: u64| {
+            let find_index = |time_ns| commit_times.partition_point(|it| *it < time_ns);
+            (find_index(start_ns + length_ns) - find_index(start_ns)) as f64 / length_ns as f64
+        };
+        let baseline_ns = RATE_BASELINE_NS.min(window_ns.start);
+        let min_rate = 0.9 * count_commits(window_ns.start - baseline_ns, baseline_ns);
+        let has_recovered = |start_ns: &u64| {
+            (RATE_WINDOWS_NS.iter()).all(|it| count_commits(*start_ns, *it) >= min_rate)
+        };
+        let recovered_at_ns = window_ns.clone().step_by(RATE_STEP_NS).find(has_recovered);
+        Duration::from_nanos(recovered_at_ns.unwrap_or(window_ns.end) - window_ns.start)
+    }
+
     /// Returns the longest whole wait of any request that was waiting at some time in the window.
     pub fn get_longest_during(&self, window_ns: Range<u64>) -> Duration {
         let earliest_ns = window_ns
@@ -125,5 +149,25 @@ impl fmt::Display for Percentiles {
             formatter,
             "p50 {p50_ms:.2}  p99 {p99_ms:.2}  p99.9 {p999_ms:.2}  max {max_ms:.2} ms  (n = {count})"
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rate_recovers_after_the_gap_and_the_slow_period() {
+        let commit_times_ms = (0..3000).chain((3400..4000).step_by(2)).chain(4000..6000);
+        let create_wait = |time_ms: u64| Wait {
+            scheduled_ns: 0,
+            complete_ns: time_ms * 1_000_000,
+            is_committed: true,
+            database_index: 0,
+        };
+        let waits = Waits::new(commit_times_ms.map(create_wait).collect());
+        let recovery = |end_ns| waits.compute_rate_recovery(3_000_000_000..end_ns);
+        assert_eq!(recovery(6_000_000_000), Duration::from_secs(1));
+        assert_eq!(recovery(3_500_000_000), Duration::from_millis(500));
     }
 }

@@ -189,6 +189,11 @@ fn write_fault_rows(formatter: &mut Formatter<'_>, reports: &[FaultReport]) -> f
         )?;
         write_row(
             formatter,
+            "  90% of the rate",
+            join_times(&report.rate_recovery_ms),
+        )?;
+        write_row(
+            formatter,
             "  longest wait",
             join_times(&report.longest_waits_ms),
         )?;
