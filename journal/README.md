@@ -99,6 +99,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Adding a column in constant time](decisions/sql/added-columns.md)
 - [Single elements of an array](decisions/sql/array-elements.md)
 - [Intervals and `jsonb` operators](decisions/sql/intervals.md)
+- [A gin index is an ordinary index with one entry for each term](decisions/sql/inverted-indexes.md)
 - [Legacy values keep their forms, and each read converts them](decisions/sql/legacy-migration.md)
 - [Statements with literals](decisions/sql/literal-sql.md)
 - [What unmodified ORM applications need](decisions/sql/orm-applications.md)

@@ -13,7 +13,7 @@ const VALID_STATEMENTS: &[&str] = &[
     "SET LOCAL lock_timeout = '5s'",
     "SELECT pg_advisory_unlock(1)",
     "SELECT to_char(1.5, 'FM999.00')",
-    "SELECT to_tsvector('simple', 'text')",
+    "SELECT ts_lexize('simple', 'text')",
     "SELECT width_bucket(1, 0, 10, 5)",
     "SELECT '1.2.3.4'::inet + 1",
     "SELECT '1/1'::pg_lsn",

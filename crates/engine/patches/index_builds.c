@@ -150,17 +150,15 @@ static int adoptBuiltTree(BtShared *pBt, Pgno iTableRoot, const char *zDefinitio
 
 /* ---- Queries, whose rows are index records ---- */
 
-/* Outputs the entry of the current row of iTable, if it has one. */
+/* Outputs the entries of the current row of iTable. */
 static void codeRowEntry(Parse *pParse, Index *pIndex, int iTable){
   Vdbe *v = pParse->pVdbe;
-  int address = sqlite3VdbeCurrentAddr(v), regRecord = ++pParse->nMem, skipLabel;
-  sqlite3GenerateIndexKey(pParse, pIndex, iTable, regRecord, 0, &skipLabel, 0, 0);
+  int address = sqlite3VdbeCurrentAddr(v);
+  codeRowEntries(pParse, pIndex, iTable, -1, ++pParse->nMem);
   for(; address<sqlite3VdbeCurrentAddr(v); address++){
     VdbeOp *pOp = sqlite3VdbeGetOp(v, address);
     if( pOp->opcode==OP_Column && pOp->p1==iTable ) pParse->db->pIndexQuery->mField |= (u64)1<<MIN(pOp->p2, 63);
   }
-  sqlite3VdbeAddOp2(v, OP_ResultRow, regRecord, 1);
-  sqlite3ResolvePartIdxLabel(pParse, skipLabel);
 }
 
 static void codeTableScan(Parse *pParse, Index *pIndex, int iTable){

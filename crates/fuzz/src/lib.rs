@@ -20,6 +20,7 @@ mod engine;
 mod proposer;
 mod replication;
 mod routines;
+mod search;
 mod sql;
 mod storage;
 
@@ -38,6 +39,7 @@ pub const TARGETS: &[Target] = &[
     sql::PARAMETERS,
     sql::FUNCTION_CALLS,
     sql::COPY_DATA,
+    search::TEXT_SEARCH,
     storage::NODE_MESSAGES,
     storage::ACCEPTOR_MESSAGES,
     storage::JOURNAL_ENTRIES,

@@ -14,12 +14,12 @@ use crate::Target;
 
 const FORMATS: [Format; 2] = [Format::Text, Format::Binary];
 /// Each type of the codec, some of their arrays, and the unspecified type.
-const TYPE_OIDS: [u32; 43] = [
+const TYPE_OIDS: [u32; 47] = [
     0, 16, 17, 19, 20, 21, 23, 25, 26, 114, 700, 701, 1042, 1043, 1082, 1083, 1114, 1184, 1700,
     2950, 3802, 1000, 1001, 1007, 1009, 1022, 1185, 1231, 2951, 18, 22, 27, 28, 30, 650, 829, 869,
-    1041, 1186, 1187, 2205, 2249, 3807,
+    1041, 1186, 1187, 2205, 2249, 3807, 3614, 3615, 3643, 3734,
 ];
-const VALUE_TEXTS: [&str; 19] = [
+const VALUE_TEXTS: [&str; 21] = [
     "-123",
     "1.50e+10",
     "true",
@@ -39,6 +39,8 @@ const VALUE_TEXTS: [&str; 19] = [
     "192.168.0.0/24",
     "::ffff:1.2.3.4/120",
     "08:00:2b:01:02:03",
+    "a:1A,3 'b''c':2",
+    "!a:*B <2> ('b c' | d) & e",
 ];
 
 pub const STATEMENTS: Target = Target {
@@ -56,7 +58,9 @@ pub const PARAMETERS: Target = Target {
     name: "parameters",
     run: convert_parameter,
     list_seeds: || {
-        let binary_values: [&[u8]; 3] = [
+        let binary_values: [&[u8]; 5] = [
+            b"\0\0\0\x01ab\0\0\x02\0\x01\xc0\x02",
+            b"\0\0\0\x03\x02\x04\0\x02\x01\0\x01a\0\x01\x08\0b\0",
             b"\0\0\0\0\0\0\0\x01",
             b"\0\x02\0\x01\0\0\0\x02\0\x01\x09\x29",
             b"\0\0\0\x01\0\0\0\0\0\0\0\x17\0\0\0\x01\0\0\0\x01\0\0\0\x04\0\0\0\x07",

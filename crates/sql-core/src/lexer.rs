@@ -269,6 +269,15 @@ fn scan_token(text: &str) -> Option<(Kind, usize)> {
         }
         [_, _, _, _, _, b'[', ..] if bytes[..5].eq_ignore_ascii_case(b"ARRAY") => (Kind::Symbol, 6),
         [first, ..] if is_word_byte(*first) => (Kind::Word, skip_while(bytes, 1, is_word_byte)),
+        [b'<', b'<', b'<', b'-', b'>', ..] | [b'<', b'-', b'>', b'>', b'>', ..] => {
+            (Kind::Symbol, 5)
+        }
+        [b'<', b'<', b'-', b'>', ..] | [b'<', b'-', b'>', b'>', ..] => (Kind::Symbol, 4),
+        [b'<', b'-', b'>', ..]
+        | [b'<', b'<', b'%', ..]
+        | [b'%', b'>', b'>', ..]
+        | [b'@', b'@', b'@', ..] => (Kind::Symbol, 3),
+        [b'<', b'%', ..] | [b'%', b'>', ..] | [b'!', b'!', ..] => (Kind::Symbol, 2),
         [b'!', b'~', b'~', b'*', ..] => (Kind::Symbol, 4),
         [b'<', b'<', b'=', ..]
         | [b'>', b'>', b'=', ..]

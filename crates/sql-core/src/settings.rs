@@ -66,6 +66,9 @@ enum Kind {
     DateStyle,
     TimeZone,
     SearchPath,
+    SearchConfiguration,
+    /// A number from 0 to 1.
+    Fraction,
     /// Accepts these values, in any letter case.
     Choice(&'static [&'static str]),
 }
@@ -84,6 +87,7 @@ impl Definition {
     pub(crate) fn get_type_name(&self) -> &'static str {
         match self.kind {
             Kind::Duration => "integer",
+            Kind::Fraction => "real",
             _ if self.default.parse::<i64>().is_ok() => "integer",
             _ if matches!(self.default, "on" | "off") => "bool",
             Kind::Choice(_) | Kind::Isolation => "enum",
@@ -126,6 +130,7 @@ pub const DEFINITIONS: &[Definition] = &[
     define_reported(DATE_STYLE, "ISO, MDY", Kind::DateStyle),
     define_parameter("default_table_access_method", "heap", Kind::Fixed(&["heap"])),
     define_parameter("default_tablespace", "", Kind::Fixed(&[""])),
+    define_parameter("default_text_search_config", "pg_catalog.english", Kind::SearchConfiguration),
     define_parameter("default_transaction_deferrable", "off", Kind::Boolean),
     define_parameter(DEFAULT_ISOLATION, DATABASE_ISOLATION, Kind::Isolation),
     define_reported(DEFAULT_READ_ONLY, "off", Kind::Boolean),
@@ -157,6 +162,9 @@ pub const DEFINITIONS: &[Definition] = &[
     define_parameter("max_identifier_length", "63", Kind::Constant),
     define_parameter("max_index_keys", "32", Kind::Constant),
     define_parameter("max_parallel_workers_per_gather", "0", Kind::Text),
+    define_parameter("pg_trgm.similarity_threshold", "0.3", Kind::Fraction),
+    define_parameter("pg_trgm.strict_word_similarity_threshold", "0.5", Kind::Fraction),
+    define_parameter("pg_trgm.word_similarity_threshold", "0.6", Kind::Fraction),
     define_parameter("plan_cache_mode", "auto", Kind::Choice(&["auto", "force_generic_plan", "force_custom_plan"])),
     define_parameter("random_page_cost", "4", Kind::Text),
     define_parameter("row_security", "on", Kind::Boolean),
@@ -219,6 +227,17 @@ pub fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlError> {
             format!("parameter \"{name}\" cannot be changed"),
         )),
         Kind::Text => Ok(value.into()),
+        Kind::SearchConfiguration => match crate::text_search::Configuration::from_name(value) {
+            Ok(configuration) => Ok(format_smolstr!("pg_catalog.{}", configuration.get_name())),
+            Err(_) => Err(refuse_value("simple or english")),
+        },
+        Kind::Fraction => (value
+            .trim()
+            .parse::<f64>()
+            .ok()
+            .filter(|it| (0.0..=1.0).contains(it)))
+        .map(|it| format_smolstr!("{it}"))
+        .ok_or_else(|| refuse_value("a number from 0 to 1")),
         Kind::Boolean => Ok(format_boolean(parse_boolean(name, value)?).into()),
         Kind::Duration => (parse_milliseconds(value).map(format_milliseconds))
             .ok_or_else(|| refuse_value("a duration such as 500ms, 30s or 5min")),

@@ -7,11 +7,12 @@ use std::collections::{BTreeSet, HashMap};
 
 use tenure_protocol::SqlError;
 use tenure_sql::schema::definition::{
-    ConstraintKind, MARKER_PREFIX, Marker, TableDefinition, list_readable_names,
+    ConstraintKind, IndexDefinition, MARKER_PREFIX, Marker, TableDefinition, list_readable_names,
 };
 use tenure_sql::schema::split_stored_name;
 use tenure_sql_core::channel_calls::NOTIFY_FUNCTION;
 use tenure_sql_core::functions::{AGGREGATES, FUNCTIONS};
+use tenure_sql_core::inverted::TERMS_FUNCTION;
 use tenure_sql_core::lexer::{Kind, Lexer, Token};
 use tenure_sql_core::quoting::{quote_name, unquote_text};
 use tenure_sql_core::sequence_calls::{
@@ -53,6 +54,15 @@ pub struct PortableSql {
 
 /// `sql` is the text of one row of `sqlite_schema`.
 pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
+    // SQLite cannot maintain an inverted index. After an import, the writer builds it again.
+    let index = sql
+        .contains(TERMS_FUNCTION)
+        .then(|| IndexDefinition::parse_stored(sql).ok());
+    if let Some(mut index) = index.flatten()
+        && index.term_kinds.take().is_some()
+    {
+        return convert_to_portable_sql(&index.render_statement(""));
+    }
     convert_definition(sql, sql)
 }
 

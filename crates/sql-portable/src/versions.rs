@@ -10,4 +10,5 @@ pub const TYPE_DEFINITION_QUERY: &str =
 pub fn needs_version_7(definition: &str) -> bool {
     definition.contains(&format!(" || '{ASCII_COLLATION_SUFFIX}'"))
         || definition.contains(r#""materialization":"#)
+        || tenure_sql_core::functions::may_use_search(definition)
 }

@@ -32,8 +32,8 @@ mod violations;
 pub use catalog::load_catalog;
 pub use ddl::{
     ANALYZE_FUNCTION, IndexAction, IndexChange, MigrationCursor, MigrationOutcome, assigns_oids,
-    changes_table, find_index_change, has_generated_call, is_catalog_update, is_migration_step,
-    is_schema_edit, render_schema_version_change, run_migration_step,
+    changes_table, find_index_change, has_generated_call, have_same_entries, is_catalog_update,
+    is_migration_step, is_schema_edit, render_schema_version_change, run_migration_step,
 };
 pub use insert::{
     INITIAL_ROWID_FUNCTION, IS_UPDATED_FUNCTION, MARK_UPDATE_FUNCTION, format_with_initial_rowid,

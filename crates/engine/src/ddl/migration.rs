@@ -12,10 +12,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tenure_protocol::statement::{Execution, Output, Request, Step, Timeouts};
-use tenure_protocol::{Lsn, Revision, SessionId, SqlError};
+use tenure_protocol::{Lsn, Revision, SessionId, SqlError, SqlState};
+use tenure_sql::is_transient;
 use tenure_sql::schema::Migration;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, interval, sleep};
 
 use crate::connection::MigrationStep;
 use crate::request::execute_request;
@@ -38,6 +39,11 @@ const DELAY_FACTOR: u32 = 3;
 /// The delay doubles between these bounds while no step commits.
 const MIN_DELAY: Duration = Duration::from_millis(5);
 const MAX_DELAY: Duration = Duration::from_secs(1);
+
+/// A build notices a handoff within this time.
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// The delay doubles with each. The next activation of the database starts again.
+const MAX_BUILD_RETRIES: u32 = 5;
 
 /// A migration returns no rows.
 struct DiscardingSink;
@@ -79,6 +85,9 @@ impl Database {
             sleep(MAX_DELAY).await;
         }
         let _guard = self.migrator.lock.lock().await;
+        if matches!(migration, Migration::InvertedIndex(_)) {
+            return self.build_index(&migration, may_commit).await;
+        }
         let mut step = MigrationStep {
             migration,
             cursor: None,
@@ -114,6 +123,43 @@ impl Database {
                 .max(duration * DELAY_FACTOR)
                 .clamp(MIN_DELAY, MAX_DELAY);
             sleep(delay).await;
+        }
+        Ok(())
+    }
+
+    /// Runs beside the clients' transactions, like `CREATE INDEX CONCURRENTLY`. A handoff or a stop abandons it.
+    async fn build_index(
+        &self,
+        migration: &Migration,
+        may_commit: impl Fn() -> bool,
+    ) -> Result<(), SqlError> {
+        let can_run =
+            || may_commit() && !self.shared.is_frozen.get() && !self.shared.is_closed.get();
+        let mut failure_count = 0;
+        while !self.shared.is_closed.get() {
+            let (mut request, mut checks) = (
+                execute_migration_statement(&self.shared, migration),
+                interval(CHECK_INTERVAL),
+            );
+            let result = poll_fn(move |context| {
+                while checks.poll_tick(context).is_ready() {}
+                if can_run() {
+                    request.as_mut().poll(context).map(Some)
+                } else {
+                    Poll::Ready(None)
+                }
+            })
+            .await;
+            self.close_session(MIGRATION_SESSION);
+            match result {
+                Some(Err(error)) if error.state == SqlState::LOCK_NOT_AVAILABLE => {}
+                Some(Err(error)) if is_transient(&error) && failure_count < MAX_BUILD_RETRIES => {
+                    failure_count += 1
+                }
+                Some(result) => return result,
+                None => {}
+            }
+            sleep(MAX_DELAY * (1 << failure_count)).await;
         }
         Ok(())
     }
@@ -204,7 +250,12 @@ pub(crate) fn execute_migration_statement<'a>(
     let request = Request {
         state: Default::default(),
         timeouts: Timeouts {
-            lock_ms: LOCK_TIMEOUT_MS,
+            // A build waits for the writers of its table without delaying others.
+            lock_ms: if matches!(migration, Migration::InvertedIndex(_)) {
+                0
+            } else {
+                LOCK_TIMEOUT_MS
+            },
             ..Default::default()
         },
         steps: vec![Step::Execute(Execution::new(Bytes::from(

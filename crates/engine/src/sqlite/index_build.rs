@@ -41,7 +41,7 @@ impl PreparedIndexChange for LeafScan {
 pub enum IndexQuery {
     /// In the order of their rows.
     AllEntries,
-    /// Its parameter is a row's rowid, or its record in a table without rowids.
+    /// Only an inverted index has several for one row. Its parameter is a row's rowid, or its record in a table without rowids.
     RowEntry,
     /// Always fails as at a duplicate.
     Violation,

@@ -13,6 +13,7 @@ mod functions;
 mod handle;
 mod imported;
 mod index_build;
+mod inverted_search;
 mod key_hook;
 mod lookahead;
 mod page_snapshots;

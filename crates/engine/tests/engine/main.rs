@@ -42,6 +42,7 @@ mod index_changes;
 mod interleaving;
 mod interruption_points;
 mod interrupts;
+mod inverted_indexes;
 mod isolation;
 mod json_constructors;
 mod key_actions;

@@ -7,6 +7,7 @@ use super::signature::{Signature, define};
 #[rustfmt::skip]
 const EXTENSION_MEMBERS: &[(&str, &[&str])] = &[
     ("fuzzystrmatch", &["difference", "levenshtein", "levenshtein_less_equal", "soundex", "text_soundex"]),
+    ("pg_trgm", &["set_limit", "show_limit", "show_trgm", "similarity", "strict_word_similarity", "word_similarity"]),
     ("pgcrypto", &["crypt", "digest", "gen_random_bytes", "gen_salt", "hmac"]),
     ("unaccent", &["unaccent"]),
     ("uuid-ossp", &[

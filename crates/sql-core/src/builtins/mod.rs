@@ -16,6 +16,7 @@ mod overloads;
 mod postgres_functions;
 mod refusals;
 mod registered_functions;
+mod search_functions;
 mod signature;
 mod sqlite_functions;
 
@@ -42,6 +43,7 @@ use self::postgres_functions::POSTGRES_FUNCTIONS;
 use self::refusals::create_operator_error;
 pub use self::refusals::{create_function_error, describe_call, is_postgres_function};
 use self::registered_functions::REGISTERED_FUNCTIONS;
+use self::search_functions::{SEARCH_FUNCTIONS, TYPED_SEARCH_FUNCTIONS};
 use self::sqlite_functions::SQLITE_FUNCTIONS;
 use crate::functions::ASCII_PATTERN_PREFIX;
 use crate::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};
@@ -100,6 +102,7 @@ static OPERATOR_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| {
         &[
             OPERATORS,
             BIT_FUNCTIONS,
+            SEARCH_FUNCTIONS,
             REGISTERED_FUNCTIONS,
             ARRAY_FUNCTIONS,
         ]
@@ -116,6 +119,7 @@ static POSTGRES_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| {
             REGISTERED_FUNCTIONS,
             ARRAY_FUNCTIONS,
             CATALOG_FUNCTIONS,
+            SEARCH_FUNCTIONS,
         ]
         .concat(),
     )
@@ -240,6 +244,19 @@ fn expand_template(template: &str, mut expand: impl FnMut(&str) -> String) -> St
     output + rest
 }
 
+/// Returns the overload among [`TYPED_SEARCH_FUNCTIONS`] that `arguments` select.
+fn select_search_overload(name: &str, arguments: &[Type]) -> Result<Option<Routine>, SqlError> {
+    static TABLE: LazyLock<OverloadTable> =
+        LazyLock::new(|| index_signatures(TYPED_SEARCH_FUNCTIONS));
+    match arguments
+        .iter()
+        .any(|it| matches!(*it, Type::TSVECTOR | Type::TSQUERY))
+    {
+        true => select_overload(name, &TABLE, arguments),
+        false => Ok(None),
+    }
+}
+
 /// One operand selects a prefix operator. The third operand of `~~` is LIKE's escape character.
 pub fn resolve_operator(symbol: &str, operands: &[Type]) -> Result<Routine, SqlError> {
     // `citext` also has these operators for two of its own values, so an untyped subject gets that type.
@@ -254,6 +271,7 @@ pub fn resolve_operator(symbol: &str, operands: &[Type]) -> Result<Routine, SqlE
                 template: format!("(NOT {})", routine.template),
                 ..routine
             }),
+        _ if let Some(routine) = select_search_overload(symbol, operands)? => Some(routine),
         _ => select_overload(symbol, &OPERATOR_TABLE, operands)?,
     };
     routine.ok_or_else(|| create_operator_error(symbol, operands))
@@ -299,6 +317,7 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Routine, SqlEr
         {
             Some(cast)
         }
+        _ if let Some(routine) = select_search_overload(name, arguments)? => Some(routine),
         _ => match select_overload(name, &POSTGRES_TABLE, arguments)? {
             None => select_overload(name, &SQLITE_TABLE, arguments)?,
             found => found,

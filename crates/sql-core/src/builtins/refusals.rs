@@ -57,7 +57,9 @@ pub(super) fn create_operator_error(symbol: &str, operands: &[Type]) -> SqlError
     let call = describe_call(symbol, operands);
     let has_operand = |is_match: fn(Type) -> bool| operands.iter().copied().any(is_match);
     let hint = match symbol {
-        "@?" | "@@" => "Use ->, #>, @> or ?.",
+        "@?" | "@@" if has_operand(|it| matches!(it, Type::Json | Type::Jsonb)) => {
+            "Use ->, #>, @> or ?."
+        }
         "%" if has_operand(Type::is_float) => {
             let hint =
                 "Cast to numeric. For a random integer below n, use floor(random() * n)::int.";

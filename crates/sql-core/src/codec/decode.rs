@@ -165,6 +165,9 @@ pub(super) fn parse_binary<'a>(
         {
             parse_text(data_type, &text, environment).map(Value::into_owned)
         }
+        (Type::TSVECTOR | Type::TSQUERY, _) => {
+            crate::text_search::parse_binary(data_type, bytes, environment).map(Value::from)
+        }
         (Type::Record(record_type), _) => record::parse_binary(record_type, bytes, environment),
         _ if data_type.is_string()
             || matches!(data_type, Type::Enum(_) | Type::Json | Type::Unknown) =>
@@ -175,7 +178,7 @@ pub(super) fn parse_binary<'a>(
     }
 }
 
-pub(super) fn create_binary_error(bytes: &[u8], data_type: Type) -> SqlError {
+pub(crate) fn create_binary_error(bytes: &[u8], data_type: Type) -> SqlError {
     let message = format!(
         "invalid binary value of {} bytes for type {data_type}",
         bytes.len()

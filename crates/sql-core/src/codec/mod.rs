@@ -13,6 +13,7 @@ mod record;
 mod registered;
 
 pub use canonical::{is_canonical, is_canonical_text};
+pub(crate) use decode::create_binary_error;
 pub use decode::{
     check_integer_range, decode_parameter, decode_text, parse_bool, parse_text, parse_untyped,
 };

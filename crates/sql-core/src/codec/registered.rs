@@ -8,6 +8,7 @@ use super::network::{Network, format_mac_address, parse_mac_address};
 use super::{bits, decode, format_value};
 use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_input_error, create_unsupported_error};
+use crate::text_search::{self, Configuration};
 use crate::types::{RegisteredType, Representation, Type};
 use crate::value::Value;
 
@@ -28,6 +29,12 @@ pub(super) fn parse_text<'a>(
             if !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit()) =>
         {
             decode::parse_text(Type::Oid, text, environment)
+        }
+        Representation::ObjectId if data_type == Type::REGCONFIG => {
+            Ok((Configuration::from_name(text)? as i64).into())
+        }
+        Representation::TextSearch => {
+            text_search::parse_text(data_type, text, environment).map(Value::from)
         }
         Representation::ObjectId => {
             let object_oid =
@@ -131,6 +138,8 @@ pub(super) fn format_text(
     match registered.representation {
         Representation::ObjectId => match value.get_integer()? as u32 {
             0 => Ok("-".to_owned()),
+            oid if data_type == Type::REGCONFIG => Ok(Configuration::from_oid(oid.into())
+                .map_or_else(|_| oid.to_string(), |it| it.get_name().to_owned())),
             object_oid => {
                 let name =
                     environment
@@ -142,6 +151,9 @@ pub(super) fn format_text(
         Representation::Vector => {
             let elements = array::list_elements(value, get_element_type(registered), environment)?;
             Ok(Vec::from_iter(elements.iter().map(format_value)).join(" "))
+        }
+        Representation::TextSearch if data_type == Type::TSQUERY => {
+            text_search::format_query(&format_value(value), environment)
         }
         Representation::Opaque if data_type == Type::NODE_TREE => Err(create_unsupported_error(
             "the output of a value of type pg_node_tree",
@@ -169,6 +181,12 @@ pub(super) fn write_binary(
             parse_mac_address(&format_value(value))
                 .ok_or_else(|| value.create_mismatch_error(Type::Registered(registered)))?,
         ),
+        Representation::TextSearch => text_search::write_binary(
+            Type::Registered(registered),
+            &format_value(value),
+            environment,
+            output,
+        )?,
         Representation::RowId => output.put_uint(read_row_id(value)?, 6),
         Representation::Bits => bits::write_binary(&format_value(value), output),
         Representation::ObjectId | Representation::CommandId => {

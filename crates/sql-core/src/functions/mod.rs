@@ -3,6 +3,22 @@
 //! Clients do not call these by name: [`routines`](crate::builtins) generates the calls. Stored
 //! schemas contain such calls, so neither a name nor its meaning can change.
 
+/// Wraps an implementation so that it returns NULL if any argument is NULL.
+macro_rules! strict {
+    ($implementation:expr) => {
+        |arguments, environment| {
+            const IMPLEMENTATION: Implementation = $implementation;
+            match arguments
+                .iter()
+                .any(|argument| matches!(argument, Value::Null))
+            {
+                true => Ok(Value::Null),
+                false => IMPLEMENTATION(arguments, environment),
+            }
+        }
+    };
+}
+
 mod activity;
 mod aggregates;
 mod arithmetic;
@@ -31,6 +47,7 @@ mod regexp;
 mod regexp_groups;
 mod regexp_matches;
 mod row_address;
+mod search;
 mod sets;
 mod settings;
 mod sort_keys;
@@ -57,14 +74,18 @@ pub use self::casts::cast_value;
 pub use self::legacy::*;
 pub use self::passwords::{CRYPT_FUNCTION, estimate_crypt_cost};
 pub use self::regexp::ASCII_PATTERN_PREFIX;
+pub(crate) use self::regexp::{is_alphanumeric, is_letter, is_space};
 pub use self::row_address::{
     CHECKSUM_FUNCTION, EXPORT_FUNCTION, ExportedAddresses, VERIFY_FUNCTION,
     create_outdated_address_error,
 };
+pub use self::search::may_use_search;
 pub use self::sets::{Rows, SET_FUNCTIONS};
+pub(crate) use self::sort_keys::append_value as append_sort_key;
 use self::sort_keys::{create_array_key, create_record_key};
 pub use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};
 pub use self::system::EXTENSIONS;
+pub(crate) use self::text::{to_lower_case, to_upper_case};
 use crate::codec::format_value;
 use crate::codec::network::create_network_key;
 pub use crate::environment::Environment;
@@ -73,7 +94,7 @@ use crate::errors::create_argument_error;
 use crate::quoting::format_name;
 use crate::types::{
     CASELESS_COLLATION, INTERVAL_COLLATION, JSONB_COLLATION, NETWORK_COLLATION, NUMERIC_COLLATION,
-    RECORD_COLLATION, Type,
+    RECORD_COLLATION, TSQUERY_COLLATION, TSVECTOR_COLLATION, Type,
 };
 use crate::value::Value;
 
@@ -95,6 +116,19 @@ pub struct Collation {
     pub compare: fn(&str, &str, &dyn Environment) -> Ordering,
     /// Returns bytes that compare as `compare` compares the text.
     pub create_sort_key: fn(&str) -> Vec<u8>,
+}
+
+macro_rules! define_key_collation {
+    ($name:expr, $create_key:path) => {
+        Collation {
+            name: $name,
+            compare: |left, right, _| match left == right {
+                true => Ordering::Equal,
+                false => $create_key(left).cmp(&$create_key(right)),
+            },
+            create_sort_key: $create_key,
+        }
+    };
 }
 
 macro_rules! define_array_collation {
@@ -150,6 +184,10 @@ pub static COLLATIONS: &[Collation] = &[
         compare: |left, right, _| fold_case(left).cmp(fold_case(right)),
         create_sort_key: |text| String::from_iter(fold_case(text)).into(),
     },
+    define_key_collation!(TSVECTOR_COLLATION, crate::text_search::create_vector_key),
+    define_key_collation!(TSQUERY_COLLATION, crate::text_search::create_query_key),
+    define_array_collation!(Type::TSVECTOR),
+    define_array_collation!(Type::TSQUERY),
     define_array_collation!(Type::INET),
     define_array_collation!(Type::CITEXT),
     define_array_collation!(Type::Any),
@@ -187,6 +225,7 @@ pub static FUNCTIONS: LazyLock<Vec<&Function>> = LazyLock::new(|| {
         .chain(TYPED_FUNCTIONS)
         .chain(VERSION_7_FUNCTIONS)
         .chain(row_address::ADDRESS_FUNCTIONS)
+        .chain(search::SEARCH_FUNCTIONS)
         .chain(crate::routines::calls::ROUTINE_FUNCTIONS)
         .collect()
 });
@@ -213,22 +252,6 @@ const fn define_volatile(
         is_deterministic: false,
         ..define_deterministic(name, argument_count, call)
     }
-}
-
-/// Wraps an implementation so that it returns NULL if any argument is NULL.
-macro_rules! strict {
-    ($implementation:expr) => {
-        |arguments, environment| {
-            const IMPLEMENTATION: Implementation = $implementation;
-            match arguments
-                .iter()
-                .any(|argument| matches!(argument, Value::Null))
-            {
-                true => Ok(Value::Null),
-                false => IMPLEMENTATION(arguments, environment),
-            }
-        }
-    };
 }
 
 /// A function whose name ends in `_local` is the function without that suffix, with the session's time zone and clock.

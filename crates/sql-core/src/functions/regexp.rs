@@ -350,12 +350,12 @@ fn take_class(rest: &mut Chars<'_>, ignores_case: bool) -> Result<Member, SqlErr
 }
 
 /// The locale counts the digits of other scripts as letters.
-fn is_letter(character: char) -> bool {
+pub(crate) fn is_letter(character: char) -> bool {
     character.is_alphabetic()
         || !character.is_ascii() && character.general_category() == GeneralCategory::DecimalNumber
 }
 
-fn is_alphanumeric(character: char) -> bool {
+pub(crate) fn is_alphanumeric(character: char) -> bool {
     is_letter(character) || character.is_ascii_digit()
 }
 
@@ -364,7 +364,7 @@ fn is_word_character(character: char) -> bool {
 }
 
 /// The locale excludes the spaces that do not break a line.
-fn is_space(character: char) -> bool {
+pub(crate) fn is_space(character: char) -> bool {
     character.is_whitespace() && !matches!(character, '\u{85}' | '\u{a0}' | '\u{2007}' | '\u{202f}')
 }
 

@@ -57,6 +57,8 @@ pub static SET_FUNCTIONS: &[SetFunction] = &[
     define_set("json_members", 2, json_sets::generate_members),
     define_set("json_records", 2, json_sets::generate_records),
     define_set("regexp_matches", 3, regexp_matches::generate_matches),
+    define_set("lexemes", 1, crate::text_search::list_vector_rows),
+    define_set("text_tokens", 2, crate::text_search::list_tokens),
     define_set("options", 2, split_options),
     define_set(calls::STEP_ROWS, 1, calls::start_step_rows).lazy(),
     define_set("extensions", 0, |_, _| Ok(Box::new(super::EXTENSIONS.into_iter().map(|(name, version)| vec![name.into(), version.into()])))),

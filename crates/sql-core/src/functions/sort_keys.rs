@@ -56,7 +56,7 @@ fn encode_integer(integer: i64) -> [u8; 8] {
 }
 
 /// NULL is larger than any other value.
-fn append_value(key: &mut Vec<u8>, value: &Value<'_>, data_type: Type) {
+pub(crate) fn append_value(key: &mut Vec<u8>, value: &Value<'_>, data_type: Type) {
     key.push(1 + u8::from(*value == Value::Null));
     match value {
         Value::Null => {}

@@ -18,11 +18,11 @@ use crate::value::Value;
 const STEP_COST: usize = 16;
 
 /// The locale maps each character to one character, which Unicode calls the simple mapping.
-pub(super) fn to_lower_case(character: char) -> char {
+pub(crate) fn to_lower_case(character: char) -> char {
     character.to_lowercase().next().unwrap_or(character)
 }
 
-pub(super) fn to_upper_case(character: char) -> char {
+pub(crate) fn to_upper_case(character: char) -> char {
     let mut mapping = character.to_uppercase();
     let simple = match u32::from(character) {
         _ if mapping.len() == 1 => mapping.next(),

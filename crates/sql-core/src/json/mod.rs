@@ -119,14 +119,26 @@ pub fn decode_string(token: &str) -> Result<Cow<'_, str>, SqlError> {
     }
 }
 
-pub(crate) fn check_strings(document: &str, environment: &dyn Environment) -> Result<(), SqlError> {
+/// Calls `visit` with each scalar, key and bracket of `document`.
+pub(crate) fn visit_tokens(
+    document: &str,
+    environment: &dyn Environment,
+    mut visit: impl FnMut(&str) -> Result<(), SqlError>,
+) -> Result<(), SqlError> {
     let mut tokens = Tokens::new(document, environment)?;
     while let Some(token) = tokens.take_token()? {
-        if token.starts_with('"') {
-            decode_string(token)?;
-        }
+        visit(token)?;
     }
     Ok(())
+}
+
+pub(crate) fn check_strings(document: &str, environment: &dyn Environment) -> Result<(), SqlError> {
+    visit_tokens(document, environment, |token| {
+        match token.starts_with('"') {
+            true => decode_string(token).map(drop),
+            false => Ok(()),
+        }
+    })
 }
 
 /// Returns the source text of the last member with `key`, if `document` is an object.

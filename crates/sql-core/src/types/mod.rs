@@ -40,6 +40,8 @@ pub(crate) const CASELESS_COLLATION: &str = "pg_caseless";
 
 /// Without the quotes, the name means `bit(1)`.
 pub const UNBOUNDED_BIT_NAME: &str = "\"bit\"";
+pub(crate) const TSVECTOR_COLLATION: &str = "pg_tsvector";
+pub(crate) const TSQUERY_COLLATION: &str = "pg_tsquery";
 
 const ANY_CODE: i64 = 1;
 const LEGACY_NUMERIC_CODE: i64 = 2;
@@ -218,6 +220,14 @@ impl Type {
     pub const VARBIT: Self = Self::Registered(RegisteredType::new(1562, Representation::Bits));
     pub const CID: Self = Self::Registered(RegisteredType::new(29, Representation::CommandId));
     pub const TID: Self = Self::Registered(RegisteredType::new(27, Representation::RowId));
+    pub const TSVECTOR: Self =
+        Self::Registered(RegisteredType::new(3614, Representation::TextSearch));
+    pub const TSQUERY: Self =
+        Self::Registered(RegisteredType::new(3615, Representation::TextSearch));
+    pub const REGCONFIG: Self = Self::create_object_id(3734);
+    pub(crate) const BYTE_ARRAY: Self = Self::Array(ElementType::from_builtin(TypeOid(18)));
+    pub(crate) const INT2_ARRAY: Self = Self::Array(ElementType::from_builtin(oid::INT2));
+    pub(crate) const FLOAT4_ARRAY: Self = Self::Array(ElementType::from_builtin(oid::FLOAT4));
     pub const REGCLASS: Self = Self::create_object_id(2205);
     pub const REGPROCEDURE: Self = Self::create_object_id(2202);
     pub const REGTYPE: Self = Self::create_object_id(2206);
@@ -404,7 +414,10 @@ impl Type {
             self.get_representation(),
             Some(Representation::Network | Representation::MacAddress | Representation::Caseless)
         ) || self.is_bit_string()
-            || self == Self::CID
+            || matches!(
+                self,
+                Self::CID | Self::TSVECTOR | Self::TSQUERY | Self::REGCONFIG
+            )
     }
 
     pub fn is_bit_string(self) -> bool {
@@ -519,7 +532,13 @@ impl Type {
     /// Returns the SQLite affinity that leaves the stored form unchanged, or `""` for none.
     pub fn get_affinity(self) -> &'static str {
         match self {
-            Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid | Self::CID => "INTEGER",
+            Self::Bool
+            | Self::Int2
+            | Self::Int4
+            | Self::Int8
+            | Self::Oid
+            | Self::CID
+            | Self::REGCONFIG => "INTEGER",
             Self::Float4 | Self::Float8 | Self::Enum(_) => "REAL",
             Self::Bytea => "BLOB",
             Self::LegacyNumeric => "NUMERIC",
@@ -537,6 +556,8 @@ impl Type {
             Self::Interval => Some(INTERVAL_COLLATION),
             Self::INET | Self::CIDR => Some(NETWORK_COLLATION),
             Self::CITEXT => Some(CASELESS_COLLATION),
+            Self::TSVECTOR => Some(TSVECTOR_COLLATION),
+            Self::TSQUERY => Some(TSQUERY_COLLATION),
             Self::Record(_) => Some(RECORD_COLLATION),
             Self::Array(element) if self.is_comparable() => {
                 Some(element.get_type().get_array_collation())
@@ -555,6 +576,8 @@ impl Type {
             Self::Record(_) => "pg_record_elements",
             Self::INET | Self::CIDR => "pg_address_elements",
             Self::CITEXT => "pg_caseless_elements",
+            Self::TSVECTOR => "pg_tsvector_elements",
+            Self::TSQUERY => "pg_tsquery_elements",
             _ => "pg_elements",
         }
     }

@@ -28,7 +28,6 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
     ),
     (&["hstore", "ltree"], "Use jsonb or text."),
     (&["money"], "Use numeric."),
-    (&["tsvector", "tsquery"], "Use an FTS5 virtual table."),
     (
         &["point", "box", "line", "lseg", "path", "polygon", "circle"],
         "Use a column for each coordinate, or an R*Tree virtual table.",

@@ -85,6 +85,8 @@ pub enum Representation {
     Network,
     /// The text format.
     MacAddress,
+    /// The text of a `tsvector` or `tsquery`, under a collation.
+    TextSearch,
     /// Text that compares in lower case.
     Caseless,
     /// Text with the digit 0 or 1 for each bit.
@@ -119,6 +121,7 @@ const REGISTERED_TYPES: &[(Representation, &[&str])] = &[
     (Representation::RowId, &["tid"]),
     (Representation::Bits, &["bit", "varbit"]),
     (Representation::CommandId, &["cid"]),
+    (Representation::TextSearch, &["tsvector", "tsquery"]),
     (Representation::Byte, &["char"]),
     (Representation::ObjectId, &[
         "regclass", "regcollation", "regconfig", "regdictionary", "regnamespace", "regoper", "regoperator", "regproc",

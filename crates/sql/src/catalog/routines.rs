@@ -228,7 +228,9 @@ impl Names<'_> {
         };
         let (Some(table), Some(function_name)) = (
             self.catalog.relations.find(entry.table_oid),
-            self.format_function_name(trigger.function_oid, false),
+            crate::routines::search_trigger::find_search_trigger_name(trigger.function_oid)
+                .map(str::to_owned)
+                .or_else(|| self.format_function_name(trigger.function_oid, false)),
         ) else {
             return Ok(None);
         };

@@ -166,7 +166,35 @@ pub(super) fn create_trigger(
         condition_sql,
     };
     check_trigger(&stub, &table)?;
-    let function = function.get_routine("FUNCTION", script.session_schema)?;
+    stub.trigger.function_oid = get_function_oid(&function, &table, script.session_schema)?;
+    let stubs = script.schema.list_objects_in(
+        table.namespace,
+        "type = 'trigger' AND instr(name, ?1) = 1",
+        &[STUB_PREFIX],
+    )?;
+    stub.trigger.number = stubs
+        .iter()
+        .filter_map(TriggerStub::parse_stored)
+        .map(|it| it.trigger.number + 1)
+        .max()
+        .unwrap_or(0);
+    match find_trigger(script.schema, &table, &stub.trigger.name)? {
+        Some(old) if is_replacement => drop_object(script, &old)?,
+        Some(old) => return Err(create_duplicate_error(&old)),
+        None => {}
+    }
+    add_stub(script, &stub, table.namespace, &table.name)
+}
+
+fn get_function_oid(
+    function: &RoutineName<'_>,
+    table: &Relation,
+    schema: Schema<'_>,
+) -> Result<u32, SqlError> {
+    if let Some(function_oid) = function.find_search_trigger_oid(schema)? {
+        return Ok(function_oid);
+    }
+    let function = function.get_routine("FUNCTION", schema)?;
     if function.definition.result != RoutineResult::Trigger {
         return Err(SqlError::new(
             SqlState::INVALID_OBJECT_DEFINITION,
@@ -181,24 +209,7 @@ pub(super) fn create_trigger(
             "Create the function in a schema.",
         ));
     }
-    let stubs = script.schema.list_objects_in(
-        table.namespace,
-        "type = 'trigger' AND instr(name, ?1) = 1",
-        &[STUB_PREFIX],
-    )?;
-    stub.trigger.number = stubs
-        .iter()
-        .filter_map(TriggerStub::parse_stored)
-        .map(|it| it.trigger.number + 1)
-        .max()
-        .unwrap_or(0);
-    stub.trigger.function_oid = function.oid;
-    match find_trigger(script.schema, &table, &stub.trigger.name)? {
-        Some(old) if is_replacement => drop_object(script, &old)?,
-        Some(old) => return Err(create_duplicate_error(&old)),
-        None => {}
-    }
-    add_stub(script, &stub, table.namespace, &table.name)
+    Ok(function.oid)
 }
 
 fn add_stub(

@@ -44,7 +44,9 @@ use tenure_sql_core::quoting::unquote_text;
 use tenure_sql_core::token_stream::TokenCursor;
 
 pub(crate) use self::dependencies::list_view_sources;
-pub use self::index_change::{IndexAction, IndexChange, find_index_change, has_generated_call};
+pub use self::index_change::{
+    IndexAction, IndexChange, find_index_change, has_generated_call, have_same_entries,
+};
 pub(crate) use self::migration::list_counterless_sequences;
 pub use self::migration::{
     MigrationCursor, MigrationOutcome, is_migration_step, run_migration_step,
@@ -105,6 +107,12 @@ pub(crate) fn check_definition_syntax(sql: &str, schema: Schema<'_>) -> Result<(
 fn build_script<'a>(parser: &mut Parser<'_>, schema: Schema<'a>) -> Result<Script<'a>, SqlError> {
     let mut script = Script::new(schema);
     match parser.take_phrase(&COMMANDS)? {
+        "CREATE" | "ALTER" | "DROP" if parser.accept("TEXT SEARCH") => {
+            Err(create_unsupported_error(
+                "defining text search configurations and dictionaries",
+                "Use the configuration simple or english.",
+            ))
+        }
         "CREATE" if parser.accept("SCHEMA") => schemas::create_schema(parser, &mut script),
         "ALTER" if parser.accept("SCHEMA") => schemas::alter_schema(parser, &script),
         "DROP" if parser.accept("SCHEMA") => schemas::drop_schemas(parser, &mut script),

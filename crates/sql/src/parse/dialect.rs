@@ -191,6 +191,7 @@ impl Dialect for UnionDialect {
             (Token::Minus, _) => UnaryOperator::Minus,
             (Token::Plus, _) => UnaryOperator::Plus,
             (Token::Tilde, _) => UnaryOperator::BitwiseNot,
+            (Token::DoubleExclamationMark, _) => UnaryOperator::PGPrefixFactorial,
             (Token::AtSign, _) => UnaryOperator::PGAbs,
             (Token::PGSquareRoot, _) => UnaryOperator::PGSquareRoot,
             _ => return None,

@@ -274,6 +274,10 @@ impl Tokenizer<'_> {
             "^@" => Token::CaretAt,
             "@" => Token::AtSign,
             "|/" => Token::PGSquareRoot,
+            "!!" => Token::DoubleExclamationMark,
+            "@@@" | "<->" | "<<->" | "<->>" | "<<<->" | "<->>>" | "<%" | "%>" | "<<%" | "%>>" => {
+                Token::CustomBinaryOperator(source.text.to_owned())
+            }
             "#" | "#>" | "#>>" | "#-" | "@>" | "<@" | "&&" | "@@" | "?" | "?|" | "?&" | "<<="
             | ">>=" => Token::CustomBinaryOperator(source.text.to_owned()),
             other => return Err(create_syntax_error(Some(other))),

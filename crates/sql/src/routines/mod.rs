@@ -10,6 +10,7 @@ pub(crate) mod definition;
 mod fetches;
 pub(crate) mod lookup;
 pub(crate) mod nested;
+pub(crate) mod search_trigger;
 pub(crate) mod steps;
 mod tokens;
 pub(crate) mod trigger;

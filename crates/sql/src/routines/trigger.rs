@@ -326,11 +326,12 @@ impl Schema<'_> {
         for trigger in
             list_enabled_triggers(&stubs, (namespace, table_name), TriggerOperation::Insert)
         {
-            if self
-                .get_routine(trigger.function_oid)?
-                .definition
-                .volatility
-                == Volatility::Stable
+            if super::search_trigger::find_search_trigger_name(trigger.function_oid).is_none()
+                && self
+                    .get_routine(trigger.function_oid)?
+                    .definition
+                    .volatility
+                    == Volatility::Stable
             {
                 return Ok(true);
             }

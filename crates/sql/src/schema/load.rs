@@ -139,10 +139,16 @@ impl Schema<'_> {
             self.source
                 .request_migration(Migration::ZoneChecks(table.name.clone()))?;
         }
-        let indexes: Vec<_> = (related_objects.iter())
+        let indexes: Vec<IndexDefinition> = (related_objects.iter())
             .filter(|index| index.kind == ObjectKind::Index && index.namespace == object.namespace)
             .filter_map(|index| IndexDefinition::parse_stored(&index.sql).ok())
             .collect();
+        for index in indexes
+            .iter()
+            .filter(|it| it.is_unbuilt_inverted() && object.namespace == Namespace::Main)
+        {
+            (self.source).request_migration(Migration::InvertedIndex(index.get_stored_name()))?;
+        }
         Ok(Relation::from_table(object.namespace, &table, &indexes))
     }
 

@@ -69,6 +69,8 @@ pub enum Migration {
     Sequence(String),
     /// The view or trigger of this stored name, whose text ignores the `"C"` collation.
     AsciiRules(String),
+    /// The `gin` index of this stored name, which has no entries.
+    InvertedIndex(String),
 }
 
 /// The SQLite connection whose schema is read.

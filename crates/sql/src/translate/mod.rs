@@ -13,6 +13,7 @@ use tenure_sql_core::advisory::AdvisoryCall;
 use tenure_sql_core::datetime::ClockLiteral;
 use tenure_sql_core::directives::{BOUND_NAMES_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, check_grammar};
 use tenure_sql_core::errors::{create_unsupported_error, is_source_error};
+use tenure_sql_core::functions::may_use_search;
 use tenure_sql_core::split::split_statements;
 use tenure_sql_core::token_stream::TokenCursor;
 use tenure_sql_core::types::{Type, VOID, oid, split_user_oid};
@@ -256,7 +257,9 @@ fn translate_command(
                 is_removal = script.is_removal;
                 copies_domain_values = script.copies_domain_values;
                 definition_effects = script.effects.clone();
-                (script.into_statements()?, ResultShape::default())
+                let statements = script.into_statements()?;
+                check_search_version(sql, &statements, schema)?;
+                (statements, ResultShape::default())
             }
         },
     };
@@ -270,6 +273,24 @@ fn translate_command(
         definition_effects,
         ..Translation::default()
     })
+}
+
+/// An earlier writer could not read what the definition `sql`, whose script is `statements`, would store.
+fn check_search_version(
+    sql: &str,
+    statements: &[String],
+    schema: Schema<'_>,
+) -> Result<(), SqlError> {
+    let mut texts = statements.iter().map(String::as_str).chain([sql]);
+    (schema.require_version(ClusterVersion(7), "text search or pg_trgm in a definition")).or_else(
+        |error| {
+            if texts.any(may_use_search) {
+                Err(error)
+            } else {
+                Ok(())
+            }
+        },
+    )
 }
 
 /// Returns whether `sql` is DDL, which has neither parameters nor rows.

@@ -302,11 +302,12 @@ impl<'a> IndexBuild<'a> {
                 }
                 let result = (lookup.bind_parameter(0, row)).and_then(|()| {
                     serve_query_calls(self.context, &mut self.reader.connection, || {
-                        batch.read_entry(lookup)
+                        while batch.read_entry(lookup)? {}
+                        Ok(())
                     })
                 });
                 lookup.reset();
-                result.map(drop)
+                result
             })
             .await?;
             // `fetch_leaves` reads the tree at the head, where a `VACUUM` may have reused its pages.
@@ -466,7 +467,12 @@ impl PreparedIndexChange for BuiltIndex {
         let Self { tree, tracker, .. } = self;
         let is_current =
             tracker.table == table && tracker.is_complete() && tracker.count_rows() == 0;
-        (is_current && *tree.definition == *definition && !self.is_taken.replace(true))
-            .then_some(tree)
+        (is_current
+            && tenure_sql::have_same_entries(
+                &tree.definition.to_string_lossy(),
+                &definition.to_string_lossy(),
+            )
+            && !self.is_taken.replace(true))
+        .then_some(tree)
     }
 }

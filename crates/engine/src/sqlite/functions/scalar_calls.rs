@@ -131,7 +131,7 @@ pub unsafe fn set_result(context: *mut ffi::sqlite3_context, result: &Value<'_>)
 }
 
 #[cold]
-unsafe fn set_error(context: *mut ffi::sqlite3_context, error: SqlError) {
+pub unsafe fn set_error(context: *mut ffi::sqlite3_context, error: SqlError) {
     let message = encode_error(error).to_string();
     unsafe { ffi::sqlite3_result_error(context, message.as_ptr().cast(), message.len() as c_int) };
 }

@@ -22,7 +22,7 @@ use super::claims::find_claim;
 use super::cursor::{TreeCursor, report_access_error};
 use super::ffi::{
     BtCursor, CursorOperation, EntryUse, KEY_SHARE_HINT, MergedEntry, SEEK_EQUAL_HINT,
-    UnpackedRecord,
+    SEEK_TERM_HINT, UnpackedRecord,
 };
 use super::filter::{FilterHint, ScanPurpose};
 use super::hook::TreeHook;
@@ -190,6 +190,11 @@ unsafe extern "C" fn tenure_seek_fields(
         }
         0 => cursor.find_fields(access, &fields, None),
         _ if hints & SEEK_EQUAL_HINT != 0 => cursor.start_equality_scan(access, &fields, direction),
+        _ if hints & SEEK_TERM_HINT != 0 => {
+            cursor.seek_bound(access, &fields, direction)?;
+            cursor.limit_scan(&unsafe { SearchFields::new(key, 1) });
+            Ok(())
+        }
         _ => cursor.seek_bound(access, &fields, direction).map(drop),
     })
 }

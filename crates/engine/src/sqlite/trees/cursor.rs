@@ -231,6 +231,11 @@ impl TreeCursor {
         Ok(key)
     }
 
+    /// Follows a seek. The statement ignores the entries that do not start with `fields`.
+    pub fn limit_scan(&mut self, fields: &SearchFields) {
+        self.prefix = self.stored.encode_search_key(fields);
+    }
+
     /// Moves to the first entry in `direction` that starts with `fields`, if there is one.
     pub fn start_equality_scan(
         &mut self,

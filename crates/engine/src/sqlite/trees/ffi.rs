@@ -8,6 +8,8 @@ use rusqlite::ffi::sqlite3;
 pub const SEEK_EQUAL_HINT: c_int = 0x02;
 /// A hint of a cursor that looks up the parents of a foreign key.
 pub const KEY_SHARE_HINT: c_int = 0x04;
+/// A hint of a cursor whose scans stay within the first field of their seek.
+pub const SEEK_TERM_HINT: c_int = 0x08;
 
 #[repr(C)]
 pub struct BtCursor([u8; 0]);

@@ -116,6 +116,17 @@ impl NestedRunner<'_> {
         if let Some(values) = new_values {
             self.serve_calls(|| trigger.check_domains(old_values, values, &SystemEnvironment))?;
         }
+        if trigger.has_search_function() {
+            let statement =
+                (self.statement.plan.as_ref()).and_then(|it| it.translation.statements.last());
+            let rows = [old_values, new_values];
+            self.trigger_row = trigger.run_search_function(
+                rows,
+                statement.map_or("", |it| it),
+                &SystemEnvironment,
+            )?;
+            return Ok(TriggerOutcome::Changed);
+        }
         let event = TriggerEvent {
             trigger,
             operation: call.operation,

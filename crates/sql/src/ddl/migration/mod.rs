@@ -18,7 +18,7 @@ use crate::schema::definition::Parser;
 use crate::schema::{Migration, Schema};
 
 /// Without an operand, its script has the edit that [`is_migration_step`] recognizes, and a client cannot run it.
-const MIGRATION_STATEMENT: &str = "ALTER DATABASE TENURE_MIGRATE";
+pub(super) const MIGRATION_STATEMENT: &str = "ALTER DATABASE TENURE_MIGRATE";
 const MIGRATION_CALL: &str = "CALL run_migration_step()";
 
 impl Migration {
@@ -29,6 +29,9 @@ impl Migration {
             Self::Sequence(name) => {
                 format!("{MIGRATION_STATEMENT} SEQUENCE {}", quote_string(name))
             }
+            Self::InvertedIndex(name) => {
+                format!("{MIGRATION_STATEMENT} INDEX {}", quote_string(name))
+            }
             Self::AsciiRules(name) => {
                 format!("{MIGRATION_STATEMENT} COLLATE {}", quote_string(name))
             }
@@ -37,16 +40,16 @@ impl Migration {
 
     /// Until this version, the cluster can return to a release that needs the data unchanged.
     pub fn get_cluster_version(&self) -> ClusterVersion {
-        ClusterVersion(if matches!(self, Self::AsciiRules(_)) {
-            6
-        } else {
-            5
-        })
+        match self {
+            Self::ZoneChecks(_) | Self::Sequence(_) => ClusterVersion(5),
+            Self::AsciiRules(_) => ClusterVersion(6),
+            Self::InvertedIndex(_) => Self::INVERTED_INDEX_VERSION,
+        }
     }
 
-    /// Returns whether it has more than the one step that changes a definition.
+    /// Returns whether it does more than change a definition.
     pub fn reads_rows(&self) -> bool {
-        matches!(self, Self::ZoneChecks(_))
+        matches!(self, Self::ZoneChecks(_) | Self::InvertedIndex(_))
     }
 }
 
@@ -56,10 +59,11 @@ pub fn is_migration_step(script_statement: &str) -> bool {
 }
 
 pub(super) fn add_step(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(), SqlError> {
-    if let Ok(keyword) = parser.take_phrase(&["SEQUENCE", "COLLATE"]) {
+    if let Ok(keyword) = parser.take_phrase(&["SEQUENCE", "COLLATE", "INDEX"]) {
         let name = unquote_text(parser.advance().ok_or_else(|| parser.create_error())?.text);
         return match keyword {
             "SEQUENCE" => definitions::add_counter(script, &name),
+            "INDEX" => super::table::build_inverted_index(script, &name),
             _ => definitions::apply_ascii_rules(script, &name),
         };
     }

@@ -146,6 +146,17 @@ impl<'a> RoutineName<'a> {
                 || self.path[0].text == "pg_catalog"))
     }
 
+    /// Returns the OID of the built-in trigger function of text search that has this name.
+    pub fn find_search_trigger_oid(&self, schema: Schema<'_>) -> Result<Option<u32>, SqlError> {
+        let name = match &self.path[..] {
+            [name] if schema.list_visible_routines(&self.path)?.is_empty() => name,
+            [qualifier, name] if qualifier.text == "pg_catalog" => name,
+            _ => return Ok(None),
+        };
+        let mut functions = crate::routines::search_trigger::SEARCH_TRIGGER_FUNCTIONS.into_iter();
+        Ok(functions.find(|it| it.1 == name.text).map(|it| it.0))
+    }
+
     /// `kind` is one of [`ROUTINE_KINDS`](super::ROUTINE_KINDS).
     pub fn get_routine(
         &self,

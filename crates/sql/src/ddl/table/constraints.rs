@@ -6,6 +6,7 @@ use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::errors::{create_unsupported_error, render_unsupported_error};
 use tenure_sql_core::identifier::{Identifier, LookupName};
+use tenure_sql_core::inverted::TermKind;
 use tenure_sql_core::types::Type;
 use tenure_sql_core::violation_messages::format_existing_violation;
 
@@ -290,7 +291,7 @@ impl TableEditor<'_, '_> {
                 "Use btree.",
             ));
         }
-        let mut types = Vec::new();
+        let (mut types, mut term_kinds) = (Vec::new(), Vec::new());
         for (position, key) in index.keys.iter_mut().enumerate() {
             let class_name = index.options.get_key(position).operator_class;
             let data_type = self.resolve_index_key(key, kind)?;
@@ -298,7 +299,13 @@ impl TableEditor<'_, '_> {
                 check_operator_class(method, class_name.as_deref(), data_type)?;
             }
             types.push(data_type);
+            term_kinds.push(TermKind::for_key(class_name.as_deref(), data_type));
         }
+        let is_inverted =
+            method == "gin" && (kind == SourceKind::New || index.term_kinds.is_some());
+        index.term_kinds = is_inverted
+            .then(|| self.format_term_kinds(&index.keys, term_kinds))
+            .flatten();
         let keys = index.keys.iter().zip(types);
         for (substitute, (key, data_type)) in index.options.null_substitutes.iter_mut().zip(keys) {
             if key.get_column_name().is_none() {

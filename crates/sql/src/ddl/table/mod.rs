@@ -14,6 +14,7 @@ mod dependent_queries;
 mod drop_column;
 mod foreign_keys;
 mod identity;
+mod inverted_indexes;
 mod like;
 mod missing_values;
 mod rebuild;
@@ -36,6 +37,7 @@ pub(super) use self::create::{
     create_table, create_table_from_query, create_virtual_table, take_query,
 };
 pub(super) use self::dependent_queries::add_null_orders;
+pub(super) use self::inverted_indexes::build_inverted_index;
 use super::expressions::SourceKind;
 use super::extension::check_extension_types;
 use super::names::{

@@ -5,8 +5,9 @@ use std::fmt;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::errors::abbreviate_text;
 use tenure_sql_core::identifier::Identifier;
+use tenure_sql_core::inverted::TERMS_FUNCTION;
 use tenure_sql_core::lexer::{Kind, Lexer, Token};
-use tenure_sql_core::quoting::quote_name;
+use tenure_sql_core::quoting::{quote_name, quote_string};
 
 use super::{
     Expression, IndexOptions, Key, KeyKind, KeyOptions, Marker, NullSubstitute, Parser,
@@ -18,6 +19,8 @@ use crate::schema::{join_table_schema, split_stored_name};
 const METHODS: [&str; 6] = ["btree", "hash", "brin", "gin", "gist", "spgist"];
 /// Ends the stored condition of an index without entries.
 const FALSE_CONDITION: &str = "0 /*no entries*/ = 1";
+/// Ends that of an inverted index. SQLite then does not expect an entry for each row.
+const TRUE_CONDITION: &str = "1 /*inverted*/ = 1";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct IndexDefinition {
@@ -34,6 +37,8 @@ pub struct IndexDefinition {
     pub included_columns: Vec<Identifier>,
     pub predicate: Option<Expression>,
     pub options: IndexOptions,
+    /// Present if it is an [inverted index](tenure_sql_core::inverted). Any other `gin` index has no entries.
+    pub term_kinds: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,8 +86,8 @@ impl fmt::Display for IndexKey {
 
 impl IndexDefinition {
     pub fn parse_stored(sql: &str) -> Result<Self, SqlError> {
-        let without_filter = sql
-            .strip_suffix(FALSE_CONDITION)
+        let without_filter = (sql.strip_suffix(FALSE_CONDITION))
+            .or(sql.strip_suffix(TRUE_CONDITION))
             .and_then(|it| it.strip_suffix(" AND ").or(it.strip_suffix(" WHERE ")));
         let mut parser = Parser::for_stored(without_filter.unwrap_or(sql));
         parser.expect("CREATE")?;
@@ -148,10 +153,19 @@ impl IndexDefinition {
             (self.options.find_null_substitute(position))
                 .map_or_else(|| key.to_string(), |it| it.render_key(key))
         }));
+        self.render_with_keys(&keys)
+    }
+
+    fn render_with_keys(&self, keys: &str) -> String {
         match &self.predicate {
             Some(predicate) => format!("({keys}) WHERE {predicate}"),
             None => format!("({keys})"),
         }
+    }
+
+    /// Returns whether it has `USING gin`, but no entries.
+    pub fn is_unbuilt_inverted(&self) -> bool {
+        self.options.get_method() == "gin" && self.term_kinds.is_none()
     }
 
     /// `qualifier` is empty, or a schema's name and a dot.
@@ -162,18 +176,28 @@ impl IndexDefinition {
             index_options: self.options.clone(),
             ..Marker::for_included_columns(&self.included_columns)
         });
-        let filter = match (self.options.has_entries(), &self.predicate) {
-            (true, _) => String::new(),
-            (false, Some(_)) => format!(" AND {FALSE_CONDITION}"),
-            (false, None) => format!(" WHERE {FALSE_CONDITION}"),
+        let keyword = self.predicate.as_ref().map_or("WHERE", |_| "AND");
+        let target = match &self.term_kinds {
+            Some(kinds) => {
+                let call = format!(
+                    "{TERMS_FUNCTION}({}, {})",
+                    quote_string(kinds),
+                    join_items(&self.keys)
+                );
+                format!(
+                    "{} {keyword} {TRUE_CONDITION}",
+                    self.render_with_keys(&call)
+                )
+            }
+            None if self.options.has_entries() => self.render_target(),
+            None => format!("{} {keyword} {FALSE_CONDITION}", self.render_target()),
         };
         format!(
-            "CREATE {}INDEX {qualifier}{} {}ON {} {}{filter}",
+            "CREATE {}INDEX {qualifier}{} {}ON {} {target}",
             if self.is_unique { "UNIQUE " } else { "" },
             quote_name(&self.get_stored_name()),
             marker.map_or_else(String::new, |marker| format!("{marker} ")),
             quote_name(&self.table_name),
-            self.render_target()
         )
     }
 
@@ -200,10 +224,17 @@ impl Parser<'_> {
             let message = format!("access method \"{}\" does not exist", abbreviate_text(name));
             return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         }
-        let (keys, key_options): (Vec<_>, _) = self
-            .take_parenthesized_list(Self::take_index_key)?
-            .into_iter()
-            .unzip();
+        self.expect("(")?;
+        let mut term_kinds = None;
+        if self.is_stored && self.accept(&format!("{TERMS_FUNCTION} (")) {
+            term_kinds = Some(self.take_name()?.text);
+            self.expect(",")?;
+        }
+        let (keys, key_options): (Vec<_>, _) =
+            self.take_list(Self::take_index_key)?.into_iter().unzip();
+        for _ in 0..=usize::from(term_kinds.is_some()) {
+            self.expect(")")?;
+        }
         let included_columns = self.take_included_columns()?;
         let options = IndexOptions::new(method.as_deref(), key_options)
             .with_equal_nulls(self.accept_equal_nulls(), keys.len());
@@ -214,6 +245,7 @@ impl Parser<'_> {
             included_columns,
             predicate: predicate.transpose()?,
             options,
+            term_kinds,
             ..IndexDefinition::default()
         })
     }

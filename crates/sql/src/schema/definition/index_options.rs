@@ -82,7 +82,7 @@ impl IndexOptions {
         self.keys.get(position).cloned().unwrap_or_default()
     }
 
-    /// A B-tree would serve none of the searches that the other methods are for, so such an index stays empty.
+    /// Returns whether each row has an entry with its keys, which would serve none of the other methods' searches.
     pub fn has_entries(&self) -> bool {
         matches!(self.get_method(), DEFAULT_METHOD | "hash" | "brin")
     }

@@ -35,7 +35,8 @@ pub use self::constraint::{
     PROVISIONAL_KEY_NAME, generate_names,
 };
 pub(crate) use self::domain::ColumnDomain;
-pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};
+pub use self::index::IndexDefinition;
+pub(crate) use self::index::{IndexKey, KeyOperand};
 pub(crate) use self::index_options::{IndexOptions, KeyOptions};
 pub(crate) use self::like_clause::LikeClause;
 pub use self::marker::{DROPPED_AT_COMMIT_FIELD, MARKER_PREFIX, Marker, Placeholder};
