@@ -2,6 +2,7 @@
 
 mod checks;
 mod command;
+mod copying;
 mod dumps;
 mod following;
 mod materialized_views;

@@ -3,7 +3,7 @@
 use tokio::process::Command;
 
 use crate::command::{Fixture, NAME};
-use crate::support::{PostgresVersion, get_sqlstate, run_client};
+use crate::support::{PostgresVersion, TestCluster, get_sqlstate, run_client};
 use crate::{connect_to, query_lines};
 
 /// The names sort against the order in which the views must be refreshed.
@@ -11,7 +11,7 @@ const SCHEMA: &str = "CREATE SCHEMA s; CREATE TABLE t (id int PRIMARY KEY, n num
     CREATE MATERIALIZED VIEW s.z AS SELECT id, n * 2 AS doubled FROM t; CREATE UNIQUE INDEX ON s.z (id);
     CREATE VIEW s.y AS SELECT * FROM s.z WHERE id > 0;
     CREATE MATERIALIZED VIEW a (total) AS SELECT sum(doubled) FROM s.y;
-    COMMENT ON MATERIALIZED VIEW a IS 'a sum'";
+    COMMENT ON MATERIALIZED VIEW a IS 'a sum'; UPDATE t SET n = 4";
 const QUERY: &str = "SELECT sum, obj_description('a'::regclass, 'pg_class') FROM a";
 const REFRESH: &str = "REFRESH MATERIALIZED VIEW CONCURRENTLY s.z; REFRESH MATERIALIZED VIEW a";
 
@@ -102,4 +102,43 @@ async fn materialized_views_outlast_each_kind_of_copy() {
         .await;
         check_copy(uri, "24.0|a sum").await;
     }
+}
+
+#[tokio::test]
+async fn concurrent_refreshes_repeat_no_row_and_miss_no_commit() {
+    let cluster = TestCluster::start(&[]).await;
+    let database = cluster
+        .create_database(
+            NAME,
+            serde_json::json!({ "default_isolation": "read_committed" }),
+        )
+        .await;
+    let schema = "CREATE TABLE t (n int); CREATE MATERIALIZED VIEW m AS TABLE t;
+        CREATE FUNCTION refresh() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN REFRESH MATERIALIZED VIEW m; RETURN NULL; END';
+        CREATE TRIGGER refresh AFTER INSERT ON t EXECUTE FUNCTION refresh()";
+    let client = cluster.connect(&database).await;
+    client.batch_execute(schema).await.unwrap();
+    let run_session = async |index: usize| {
+        let client = cluster.connect(&database).await;
+        for number in index * 25..(index + 1) * 25 {
+            client
+                .batch_execute(&format!("INSERT INTO t VALUES ({number})"))
+                .await
+                .unwrap();
+            let query = format!("SELECT count(*) FROM m WHERE n = {number}");
+            assert_eq!(query_lines(&client, &query).await, ["1"]);
+            client
+                .batch_execute("REFRESH MATERIALIZED VIEW m")
+                .await
+                .unwrap();
+        }
+    };
+    tokio::join!(
+        futures::future::join_all((0..4).map(run_session)),
+        cluster.move_writer(NAME)
+    );
+    assert_eq!(
+        query_lines(&client, "SELECT count(*), count(DISTINCT n) FROM m").await,
+        ["100|100"]
+    );
 }

@@ -48,6 +48,7 @@ COMMENT ON TABLE accounts IS 'it''s money';
 COMMENT ON COLUMN accounts.email IS 'in any letter case';
 
 INSERT INTO accounts (email) SELECT 'User' || n FROM generate_series(1, 100) n;
+CREATE MATERIALIZED VIEW shares AS SELECT 100 / count(*) AS share, now() FROM accounts;
 INSERT INTO documents (title, body) SELECT 'd' || n, repeat(md5(n::text), 30 * n) FROM generate_series(1, 20) n;
 INSERT INTO notes SELECT id, n FROM documents, generate_series(1, 3) n;
 INSERT INTO "Odd schema"."no ""key""" VALUES

@@ -17,7 +17,6 @@ use crate::target::Target;
 pub struct Trial {
     /// The statements that Tenure has accepted, in that order.
     pub statements: Vec<String>,
-    pub refresh_statements: Vec<String>,
     pub findings: Vec<Finding>,
 }
 
@@ -59,8 +58,6 @@ async fn try_definitions<C: Cluster>(
             if !has_parent || reason.is_some() {
                 missing_labels.insert(&definition.label);
                 failures.push((definition, reason));
-            } else if definition.kind == DefinitionKind::Refresh {
-                trial.refresh_statements.push(definition.statement.clone());
             } else {
                 trial.statements.push(definition.statement.clone());
             }

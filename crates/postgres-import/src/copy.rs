@@ -118,6 +118,7 @@ async fn watch_locks(source: &Source, process_ids: &[i32]) -> anyhow::Result<()>
     loop {
         tokio::time::sleep(LOCK_POLL_INTERVAL).await;
         if let Some(name) = source.find_awaited_table(process_ids).await? {
+            source.terminate_sessions(process_ids).await?;
             bail!(
                 "the copy has stopped, because a schema change or a TRUNCATE at the source was waiting for {name}"
             );
@@ -186,15 +187,16 @@ impl<C: Cluster> Copier<'_, C> {
     ) -> anyhow::Result<Checksum> {
         let (snapshot_name, name) = (quote_string(self.snapshot_name), &table.name);
         let start = format!(
-            "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT {snapshot_name}; LOCK TABLE {name} IN ACCESS SHARE MODE"
+            "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT {snapshot_name}; SELECT FROM {name} LIMIT 0"
         );
         source.batch_execute(&start).await?;
-        // The function sees the present, and the table the snapshot.
+        // That query has locked it. The function sees the present, and the table the snapshot.
         let query = format!(
             "SELECT FROM pg_class WHERE oid = {} AND relfilenode = pg_relation_filenode(oid)",
             table.oid
         );
-        if source.query_typed(&query, &[]).await?.is_empty() {
+        // A refreshed view shows its new rows.
+        if !table.is_materialized && source.query_typed(&query, &[]).await?.is_empty() {
             ensure!(
                 self.import.follows,
                 "the source has truncated or rewritten it since the snapshot"

@@ -301,10 +301,6 @@ impl<'a, C: Cluster> Import<'a, C> {
         };
         source.check_schema(fingerprint).await?;
         let (result, mut target) = (result?, self.open_target());
-        target
-            .run_script(get_entry(&state, entry::REFRESH)?)
-            .await
-            .context("cannot refresh the materialized views")?;
         for table in &tables {
             target
                 .run_script(&format!("ANALYZE {}", table.name))
@@ -354,7 +350,6 @@ impl<'a, C: Cluster> Import<'a, C> {
         let entries = [
             (entry::SOURCE, self.source.identity.clone()),
             (entry::FINGERPRINT, fingerprint),
-            (entry::REFRESH, trial.refresh_statements.join(";")),
         ];
         let mut script = trial.statements;
         script.push(format_state_creation());
@@ -363,7 +358,11 @@ impl<'a, C: Cluster> Import<'a, C> {
                 .iter()
                 .map(|(name, value)| format_entry_update(name, value)),
         );
-        self.cluster.create_database().await?;
+        if let Err(error) = self.cluster.create_database().await {
+            // Someone else may have created it meanwhile, so it must not count as abandoned.
+            self.cluster.delete_database(&self.scratch_name).await?;
+            return Err(error);
+        }
         let mut target = Target::for_schema(self.cluster, self.database_name);
         target
             .change_state_table(&script, true)

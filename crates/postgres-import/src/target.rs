@@ -21,8 +21,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub mod entry {
     pub const SOURCE: &str = "source";
     pub const FINGERPRINT: &str = "fingerprint";
-    /// The script that fills the materialized views.
-    pub const REFRESH: &str = "refresh";
     /// The position in the stream. It exists once the copy is verified.
     pub const POSITION: &str = "position";
     /// The OIDs of the tables that the source may have truncated between the snapshot and their copy.

@@ -61,6 +61,7 @@ mod locks;
 mod long_loops;
 mod lookahead;
 mod many_statements;
+mod materialized_views;
 mod memory_growth;
 mod memory_limits;
 mod migrated_definitions;

@@ -25,6 +25,8 @@ pub struct Table {
     /// Qualified and quoted.
     pub name: String,
     pub size: u64,
+    /// No slot gets the changes of a materialized view.
+    pub is_materialized: bool,
     pub columns: Vec<Column>,
 }
 
@@ -36,8 +38,6 @@ pub enum DefinitionKind {
     Optional,
     /// Tests one column of a table that Tenure has refused.
     Probe,
-    /// Fills a materialized view after the copy.
-    Refresh,
 }
 
 pub struct Definition {
@@ -120,7 +120,6 @@ impl Source {
                 "routine" => DefinitionKind::Routine,
                 "optional" => DefinitionKind::Optional,
                 "probe" => DefinitionKind::Probe,
-                "refresh" => DefinitionKind::Refresh,
                 kind => bail!("a definition has the unknown kind {kind:?}"),
             };
             let statement = row
@@ -153,6 +152,7 @@ impl Source {
             oid: rows[0].get(0),
             name: rows[0].get(1),
             size: rows[0].get::<_, Option<i64>>(2).unwrap_or(0).unsigned_abs(),
+            is_materialized: rows[0].get(7),
             columns: rows.iter().map(to_column).collect(),
         };
         Ok(rows

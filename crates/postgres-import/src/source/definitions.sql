@@ -76,7 +76,7 @@
     UNION ALL SELECT 10, oid, 'required', label, NULL, format('CREATE %s%s AS %s%s', label,
         ' WITH (' || array_to_string(reloptions, ', ') || ')', rtrim(pg_get_viewdef(oid), ';'), CASE relkind WHEN 'm' THEN ' WITH NO DATA' END)
         FROM owners WHERE relkind IN ('v', 'm')
-    UNION ALL SELECT 10, oid, 'refresh', label, label, 'REFRESH ' || label FROM owners WHERE relkind = 'm' AND relispopulated
+    UNION ALL SELECT 10, oid, 'required', 'state of ' || label, label, 'REFRESH ' || label FROM owners WHERE relkind = 'm' AND relispopulated
     UNION ALL SELECT 11, indexrelid, 'required', 'index ' || indexrelid::regclass, parent, pg_get_indexdef(indexrelid) FROM indexes
     UNION ALL SELECT 13, oid, 'required', label, parent, pg_get_triggerdef(oid) FROM triggers
     UNION ALL SELECT 14, oid, 'required', 'state of ' || label, label, format('ALTER TABLE %s %s TRIGGER %I', name,
@@ -84,4 +84,4 @@
     UNION ALL SELECT 15, 0, 'optional', 'comment on ' || object, parent, format('COMMENT ON %s IS %L', object, description)
         FROM comments WHERE description IS NOT NULL
 )
-SELECT kind, label, parent, statement FROM definitions ORDER BY rank, oid, kind DESC, label
+SELECT kind, label, parent, statement FROM definitions ORDER BY rank, oid, kind DESC, parent NULLS FIRST, label

@@ -18,7 +18,7 @@
     UNION ALL SELECT label, format('the collation %I is nondeterministic', collname)
         FROM collated_objects JOIN locale_collations c ON c.oid = collation_oid WHERE NOT collisdeterministic
     UNION ALL SELECT label, format('the user %I cannot read it', current_user) FROM relations
-        WHERE relkind IN ('r', 'S') AND NOT (has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))
+        WHERE relkind IN ('r', 'm', 'S') AND NOT (has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))
     UNION ALL SELECT label, reason FROM (
         SELECT label, '--follow needs a replica identity without a generated column; add a primary key, or set REPLICA IDENTITY FULL'
             FROM tables_without_identity WHERE relpersistence = 'p'
@@ -39,8 +39,8 @@
         FROM collated_objects JOIN locale_collations c ON c.oid = collation_oid WHERE collisdeterministic
     UNION ALL SELECT label, 'it is unlogged, but Tenure logs every change' FROM relations
         WHERE relkind = 'r' AND relpersistence = 'u' AND NOT $1
-    UNION ALL SELECT label, 'it is refreshed once from the copied rows, and its own rows are not copied' FROM relations
-        WHERE relkind = 'm' AND relispopulated
+    UNION ALL SELECT label, '--follow gets no REFRESH of the source; refresh it after the move' FROM relations
+        WHERE relkind = 'm' AND relispopulated AND $1
     UNION ALL SELECT 'the role ' || CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
             format('its privileges on %s relations are not copied; a login of Tenure reads or writes all tables', count(DISTINCT oid))
         FROM relations, aclexplode(relacl) WHERE grantee <> relowner GROUP BY grantee

@@ -6,7 +6,7 @@ SELECT md5(string_agg(part, ',' ORDER BY part)) || ' ' || label FROM (
     UNION ALL SELECT label, '' FROM other_objects
     UNION ALL SELECT 'large objects', '' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
     UNION ALL SELECT label, version::text FROM routines
-    UNION ALL SELECT label, (oid, relam, relpersistence, relreplident, relrowsecurity)::text FROM relations
+    UNION ALL SELECT label, (oid, relam, relpersistence, relreplident, relrowsecurity, relispopulated)::text FROM relations
     UNION ALL SELECT label, (attname, version)::text FROM relations r JOIN attributes ON attrelid = r.oid WHERE relkind <> 'S'
     UNION ALL SELECT label, d.oid::text FROM relations r JOIN pg_attrdef d ON adrelid = r.oid
     UNION ALL SELECT label, (conname, contype, conkey, conbin, condeferrable, condeferred, convalidated, confrelid, confkey, confupdtype, confdeltype)::text

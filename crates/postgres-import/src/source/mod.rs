@@ -101,7 +101,7 @@ impl Source {
     /// It lists its tables. `FOR ALL TABLES` would make the updates of a later table without a key fail.
     pub async fn create_publication(&self, tables: &[Table]) -> anyhow::Result<()> {
         let mut statement = format!("CREATE PUBLICATION {}", self.slot_name);
-        for (index, table) in tables.iter().enumerate() {
+        for (index, table) in tables.iter().filter(|it| !it.is_materialized).enumerate() {
             statement.extend([
                 if index == 0 {
                     " FOR TABLE ONLY "
@@ -221,6 +221,15 @@ impl Source {
                 OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())",
         )
         .await
+    }
+
+    /// A dropped client would keep its locks until its `COPY` has ended.
+    pub async fn terminate_sessions(&self, process_ids: &[i32]) -> anyhow::Result<()> {
+        let query = "SELECT pg_terminate_backend(unnest($1))";
+        self.client
+            .query_typed(query, &[(&process_ids, Type::INT4_ARRAY)])
+            .await?;
+        Ok(())
     }
 
     /// Returns a table for which a statement has waited for half a second, if one of `process_ids` has locked it.

@@ -44,4 +44,6 @@ pub(super) static ARRAY_FUNCTIONS: &[Signature] = &[
     define("generate_series", &[INT8, INT8], INT8, "'generate_series', 1, {*}, 1").returning_rows(&[]),
     define("generate_series", &[INT4, INT4, INT4], INT4, "'generate_series', 1, {*}").returning_rows(&[]),
     define("generate_series", &[INT8, INT8, INT8], INT8, "'generate_series', 1, {*}").returning_rows(&[]),
+    define("generate_series", &[TIMESTAMP, TIMESTAMP, INTERVAL], TIMESTAMP, "'generate_timestamps', 1, {*}, 0").returning_rows(&[]),
+    define("generate_series", &[TIMESTAMPTZ, TIMESTAMPTZ, INTERVAL], TIMESTAMPTZ, "'generate_timestamps', 1, {*}, 1").returning_rows(&[]).stable(),
 ];

@@ -285,6 +285,10 @@ pub fn has_function(name: &str) -> bool {
     POSTGRES_TABLE.contains_key(name) || SQLITE_TABLE.contains_key(name)
 }
 
+pub fn is_set_function(name: &str) -> bool {
+    (POSTGRES_TABLE.get(name).into_iter().flatten()).any(|signature| signature.returns_set())
+}
+
 /// `name` is in lower case. `count(*)` has no arguments.
 pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Routine, SqlError> {
     let routine = match (name, arguments) {

@@ -183,6 +183,10 @@ impl Signature {
     }
 
     /// Returns the routine for a call that has selected this overload.
+    pub fn returns_set(&self) -> bool {
+        self.kind == RoutineKind::Set
+    }
+
     pub fn create_routine(&self, name: &str, arguments: &[Type]) -> Result<Routine, SqlError> {
         let template = match self.body {
             Body::Template(template) => template,

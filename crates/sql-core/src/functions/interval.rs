@@ -3,6 +3,7 @@
 use jiff::tz::TimeZone;
 use tenure_protocol::{SqlError, SqlState};
 
+use super::sets::{RowsResult, create_rows};
 use super::{Accumulator, FunctionResult};
 use crate::codec::format_value;
 use crate::datetime::{
@@ -46,6 +47,43 @@ pub(super) fn add_to_timestamp(arguments: &[Value<'_>], zone: &TimeZone) -> Func
         Some(sum) => create_value(Type::TIMESTAMP, sum),
         None => Err(create_overflow_error(Type::TIMESTAMP)),
     }
+}
+
+/// The arguments are the start, the stop, the step, and whether it applies in the session's time zone.
+pub(super) fn generate_timestamps(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> RowsResult {
+    const MAX_ROW_COUNT: usize = 1_000_000;
+    let [start, stop] = [0, 1].map(|index| parse_stored(Type::TIMESTAMPTZ, &arguments[index]));
+    let (mut micros, stop, step) = (start?, stop?, Interval::from_value(&arguments[2])?);
+    let [months, days, step_micros] = step.to_parts();
+    let direction = ((months * i128::from(DAYS_PER_MONTH) + days) * i128::from(MICROS_PER_DAY)
+        + step_micros)
+        .cmp(&0);
+    if direction.is_eq() {
+        return Err(create_argument_error("step size cannot equal zero"));
+    }
+    let zone = if arguments[3].get_integer()? == 0 {
+        TimeZone::UTC
+    } else {
+        environment.get_time_zone()
+    };
+    let mut values = Vec::new();
+    while micros.cmp(&stop) != direction {
+        if values.len() == MAX_ROW_COUNT {
+            let feature = format!("a series of over {MAX_ROW_COUNT} timestamps in this position");
+            return Err(create_unsupported_error(
+                &feature,
+                "Call generate_series in FROM, with arguments that read no other table.",
+            ));
+        }
+        environment.record_work(size_of::<Value<'_>>())?;
+        values.push(create_value(Type::TIMESTAMP, micros)?);
+        micros = (step.add_to_instant(micros, 1, &zone))
+            .ok_or_else(|| create_overflow_error(Type::TIMESTAMP))?;
+    }
+    Ok(create_rows(values))
 }
 
 /// `pg_add_to_time(time, operator, interval)`. The result wraps around at midnight.

@@ -80,7 +80,7 @@ pub use self::row_address::{
     create_outdated_address_error,
 };
 pub use self::search::may_use_search;
-pub use self::sets::{Rows, SET_FUNCTIONS};
+pub use self::sets::{Rows, SET_FUNCTIONS, TIMESTAMP_SERIES};
 pub(crate) use self::sort_keys::append_value as append_sort_key;
 use self::sort_keys::{create_array_key, create_record_key};
 pub use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};

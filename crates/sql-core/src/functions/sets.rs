@@ -10,6 +10,9 @@ use crate::errors::create_argument_error;
 use crate::routines::calls;
 use crate::value::{Row, Value};
 
+/// No definition can contain it before cluster version 7.
+pub const TIMESTAMP_SERIES: &str = "generate_timestamps";
+
 pub type Rows = Box<dyn Iterator<Item = Row>>;
 pub(super) type RowsResult = Result<Rows, SqlError>;
 
@@ -52,6 +55,7 @@ pub static SET_FUNCTIONS: &[SetFunction] = &[
     define_set("unnest_fields", 2, expand_records),
     define_set("expand_array", 2, expand_array),
     define_set("generate_series", 3, generate_integers).lazy(),
+    define_set(TIMESTAMP_SERIES, 4, super::interval::generate_timestamps),
     define_set("generate_subscripts", 3, generate_subscripts).lazy(),
     define_set("json_elements", 2, json_sets::generate_elements),
     define_set("json_members", 2, json_sets::generate_members),

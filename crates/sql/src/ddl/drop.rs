@@ -156,6 +156,13 @@ pub(super) fn add_dependent_views(
 }
 
 impl Translation {
+    /// Returns the stored name of the materialized view, if this is a `REFRESH` of one that stays populated.
+    pub fn find_refreshed_table(&self) -> Option<Cow<'_, str>> {
+        let name = self.iter_truncated_tables().next()?;
+        let insert = format!("INSERT INTO {} ", qualify_name(Namespace::Main, &name));
+        matches!(&self.statements[..], [_, last] if last.starts_with(&insert)).then_some(name)
+    }
+
     /// Iterates over the tables of the main database that it empties, if it is a `TRUNCATE`.
     pub fn iter_truncated_tables(&self) -> impl Iterator<Item = Cow<'_, str>> {
         let statements = self.statements.iter().filter(|_| self.is_definition);
@@ -181,9 +188,11 @@ pub(super) fn truncate_tables(
     parser.expect_end()?;
     let checks_references = script.is_pragma_enabled("foreign_keys")?;
     let mut tables = find_objects(script.schema, ObjectKind::Table, &names, false)?;
-    tables
-        .iter()
-        .try_for_each(StoredObject::check_not_materialized)?;
+    if !script.schema.source.is_import_mode() {
+        tables
+            .iter()
+            .try_for_each(StoredObject::check_not_materialized)?;
+    }
     if cascades {
         ReferenceGraph::load_all(script)?.add_descendants(&mut tables);
     } else if checks_references

@@ -97,7 +97,8 @@ pub(super) fn refresh_materialized_view(
     let table_name = qualify_name(Namespace::Main, &relation.name);
     script.add_statement(format!("DELETE FROM {table_name}"))?;
     let table = find_object(script.schema, ObjectKind::Table, &name, false)?;
-    if let Some(table) = table.filter(|_| has_data) {
+    // An import writes the rows that the source has.
+    if let Some(table) = table.filter(|_| has_data && !script.schema.source.is_import_mode()) {
         let query = script
             .schema
             .find_materialized_part(&table)?

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::errors::render_error;
-use tenure_sql_core::functions::VERSION_7_FUNCTIONS;
+use tenure_sql_core::functions::{TIMESTAMP_SERIES, VERSION_7_FUNCTIONS};
 use tenure_sql_core::lexer::{Lexer, Token};
 use tenure_sql_core::quoting::{quote_string, unquote_text};
 use tenure_sql_core::routines::calls::iter_routine_ids;
@@ -200,7 +200,8 @@ impl<'a> Script<'a> {
             return Ok(());
         }
         let names = VERSION_7_FUNCTIONS.iter().map(|it| it.name);
-        let mut calls = names.chain([MANY_CALLS_TABLE]).map(|it| format!("{it}("));
+        let calls = names.chain([MANY_CALLS_TABLE]).map(|it| format!("{it}("));
+        let mut calls = calls.chain([quote_string(TIMESTAMP_SERIES)]);
         match calls.any(|call| self.statements.iter().any(|it| it.contains(&call))) {
             true => (self.schema).require_version(ClusterVersion(7), "a call in this definition"),
             false => Ok(()),

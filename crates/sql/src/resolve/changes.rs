@@ -77,7 +77,9 @@ impl Resolver<'_> {
         let relation = self
             .find_relation(&path)?
             .ok_or_else(|| create_relation_error(&path))?;
-        relation.check_not_materialized("be changed by")?;
+        if !self.get_schema().source.is_import_mode() {
+            relation.check_not_materialized("be changed by")?;
+        }
         let (stored_name, own_name) = (relation.name.clone(), relation.get_own_name());
         // The target cannot be renamed. Only a common table, which cannot see it, may have taken its name.
         self.qualifiers.remove(&stored_name.to_ascii_lowercase());

@@ -17,6 +17,7 @@ use tenure_sql_core::types::Type;
 use super::assignments::{check_value_count, create_default, is_default};
 use super::queries::check_row_lengths;
 use super::scope::Clause;
+use super::set_values::convert_set_values;
 use super::{Resolver, Result, fail, refuse};
 use crate::parse::{self, ConflictTarget, fold_identifier, strip_parentheses};
 use crate::schema::definition::KeyOperand;
@@ -133,6 +134,8 @@ impl Resolver<'_> {
             );
         }
         let overrides_identity = insert.overriding.is_some();
+        let select = convert_set_values(source)?;
+        let source = select.as_ref().unwrap_or(source);
         let Some(rows) = find_plain_rows(source) else {
             let query = self.resolve_untyped_query(source, None)?;
             if indexes.is_empty() {
@@ -472,7 +475,7 @@ fn is_legacy_target(
 }
 
 /// Returns the rows of a `VALUES` without other clauses, whose fields take their columns' types.
-fn find_plain_rows(query: &ast::Query) -> Option<&[Row]> {
+pub(super) fn find_plain_rows(query: &ast::Query) -> Option<&[Row]> {
     let ast::Query {
         with: None,
         order_by: None,

@@ -40,6 +40,7 @@ pub(crate) mod scope;
 mod select;
 mod sequences;
 mod set_functions;
+mod set_values;
 mod stored_calls;
 mod stored_overloads;
 mod system_columns;

@@ -131,7 +131,8 @@ pub trait SchemaSource {
         &NoEnvironment
     }
 
-    /// With `PRAGMA import_mode`, any statement can assign an identity column, and `TRUNCATE` fires no trigger.
+    /// With `PRAGMA import_mode`, any statement can assign an identity column or write a materialized view, `REFRESH`
+    /// runs no query, and `TRUNCATE` fires no trigger.
     fn is_import_mode(&self) -> bool {
         false
     }

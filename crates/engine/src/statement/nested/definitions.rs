@@ -87,7 +87,19 @@ impl NestedRunner<'_> {
         self.callers.iter().any(is_change) || self.connection.handle.has_running_write()
     }
 
-    /// Runs a routine's script that is no definition.
+    /// Returns whether `translation` is a `REFRESH` that a write has caused, and that only replaces rows which no caller reads.
+    pub(super) fn is_refresh_inside_write(&self, translation: &Translation) -> bool {
+        let is_read = |name: &str| {
+            (self.callers.iter()).any(|it| it.table_use.read_main_tables.contains(name))
+        };
+        (self.trigger_depth > 0 || self.is_inside_write())
+            && self.with_depth == 0
+            && translation
+                .find_refreshed_table()
+                .is_some_and(|name| !is_read(&name))
+    }
+
+    /// Runs a routine's script that changes no definition.
     pub(super) fn run_nested_script(&mut self, plan: &Rc<Plan>) -> Result<()> {
         let is_inside_write = self.is_inside_write();
         // Statistics change no result, but SQLite loads them with a new schema.

@@ -297,7 +297,9 @@ impl<'a> NestedRunner<'a> {
             return (self.connection.handle.clone())
                 .hide_calling_statement(|| self.set_constraint_mode(mode))
                 .map(|()| StatementResult::default());
-        } else if plan.is_script() && !translation.is_definition {
+        } else if plan.is_script()
+            && (!translation.is_definition || self.is_refresh_inside_write(translation))
+        {
             return (self.run_nested_script(plan)).map(|()| StatementResult::default());
         } else if plan.is_script() || plan.effects.changes_schema {
             return self.run_nested_definition(plan, parameters);

@@ -431,6 +431,8 @@ fn take_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
         ])
     {
         Ok(Action::Tune(None))
+    } else if parser.accept("REPLICA IDENTITY USING INDEX") {
+        parser.take_name().map(|_| Action::Tune(None))
     } else if parser.accept("SET LOGGED") {
         Ok(Action::SetLogged)
     } else if parser.accept("VALIDATE CONSTRAINT") {
