@@ -3,11 +3,11 @@
 //! The buffer is a log of writes with an ordered index. Each write links to the previous one of its key,
 //! so the log is also the undo log, and every prefix of it can be read as an earlier state.
 
-use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
 
+use crate::buffer_index::{BufferIndex, TreeKeys};
 use crate::{Direction, Key, RemovedRow, RowWrite, TreeId};
 
 struct LogEntry {
@@ -22,8 +22,7 @@ pub struct WriteBuffer {
     writes: Vec<RowWrite>,
     /// One for each of `writes`.
     entries: Vec<LogEntry>,
-    /// The index of each key's last write.
-    trees: BTreeMap<TreeId, BTreeMap<Key, usize>>,
+    index: BufferIndex,
     push_count: u64,
     size: usize,
 }
@@ -51,30 +50,22 @@ impl WriteBuffer {
     }
 
     pub fn push(&mut self, write: RowWrite) {
-        let keys = self.trees.entry(write.tree).or_default();
+        self.size += measure_write(&write);
+        self.writes.push(write);
         self.entries.push(LogEntry {
-            previous_index: keys.insert(write.key.clone(), self.writes.len()),
+            previous_index: self.index.add_last_write(&self.writes),
             sequence_number: self.push_count,
         });
         self.push_count += 1;
-        self.size += measure_write(&write);
-        self.writes.push(write);
     }
 
     /// Undoes all but the first `length` writes.
     pub fn truncate(&mut self, length: usize) {
-        let length = length.min(self.len());
-        let undone = self.writes.drain(length..);
-        for (write, entry) in undone.zip(self.entries.drain(length..)).rev() {
-            self.size -= measure_write(&write);
-            let keys = self.trees.entry(write.tree).or_default();
-            match entry.previous_index {
-                Some(index) => keys.insert(write.key, index),
-                None => keys.remove(&write.key),
-            };
-            if keys.is_empty() {
-                self.trees.remove(&write.tree);
-            }
+        while self.len() > length
+            && let Some(entry) = self.entries.pop()
+        {
+            (self.index).remove_last_write(&self.writes, entry.previous_index);
+            self.size -= self.writes.pop().as_ref().map_or(0, measure_write);
         }
     }
 
@@ -90,7 +81,12 @@ impl WriteBuffer {
     /// Yields the net change of each key, ordered by tree and key. It omits a key that the buffer has
     /// inserted and deleted again.
     pub fn iter_changes(&self) -> impl Iterator<Item = RowWrite> {
-        (self.trees.keys()).flat_map(|tree| self.view_tree(*tree, self.len()).iter_changes())
+        let writes = TreeWrites {
+            buffer: self,
+            keys: None,
+            length: self.len(),
+        };
+        (self.index.iter_indexes()).filter_map(move |index| writes.find_change(index))
     }
 
     /// Yields the rows that the buffer has deleted or moved, from the first to the last.
@@ -108,7 +104,9 @@ impl WriteBuffer {
     pub fn view_tree(&self, tree: TreeId, length: usize) -> TreeWrites<'_> {
         TreeWrites {
             buffer: self,
-            keys: self.trees.get(&tree).filter(|_| length > 0),
+            keys: (length > 0)
+                .then(|| self.index.find_tree(&self.writes, tree))
+                .flatten(),
             length,
         }
     }
@@ -126,7 +124,7 @@ pub fn measure_write(write: &RowWrite) -> usize {
 #[derive(Clone, Copy)]
 pub struct TreeWrites<'a> {
     buffer: &'a WriteBuffer,
-    keys: Option<&'a BTreeMap<Key, usize>>,
+    keys: Option<TreeKeys<'a>>,
     length: usize,
 }
 
@@ -138,7 +136,7 @@ impl<'a> TreeWrites<'a> {
 
     /// Returns the last write of `key`.
     pub fn find_write(self, key: &Key) -> Option<&'a RowWrite> {
-        self.iter_versions(*self.keys?.get(key)?).next()
+        self.iter_versions(self.keys?.find_index(key)?).next()
     }
 
     /// Returns whether a key that starts with `prefix` has a write.
@@ -149,12 +147,13 @@ impl<'a> TreeWrites<'a> {
 
     /// Returns the last write of the first key from `start` on in `direction`.
     pub fn find_next_write(self, start: Bound<&Key>, direction: Direction) -> Option<&'a RowWrite> {
-        let find_version = |(_, index): (_, &usize)| self.iter_versions(*index).next();
-        let iter_range = |range| Some(self.keys?.range::<Key, _>(range));
+        let find_version = |index| self.iter_versions(index).next();
         match direction {
-            Direction::Forward => iter_range((start, Bound::Unbounded))?.find_map(find_version),
+            Direction::Forward => {
+                (self.keys?.iter_range((start, Bound::Unbounded))).find_map(find_version)
+            }
             Direction::Backward => {
-                (iter_range((Bound::Unbounded, start))?.rev()).find_map(find_version)
+                (self.keys?.iter_range((Bound::Unbounded, start)).rev()).find_map(find_version)
             }
         }
     }
@@ -162,24 +161,24 @@ impl<'a> TreeWrites<'a> {
     /// Returns the number of inserted keys minus that of deleted ones.
     pub fn count_added_keys(self) -> i64 {
         let count_record = |record: Option<Bytes>| i64::from(record.is_some());
-        (self.iter_changes())
+        let indexes = (self.keys.into_iter())
+            .flat_map(|it| it.iter_range((Bound::Unbounded, Bound::Unbounded)));
+        (indexes.filter_map(|index| self.find_change(index)))
             .map(|change| count_record(change.new_record) - count_record(change.old_record))
             .sum()
     }
 
-    fn iter_changes(self) -> impl Iterator<Item = RowWrite> + use<'a> {
-        let indexes = self.keys.into_iter().flat_map(BTreeMap::values);
-        indexes.filter_map(move |index| {
-            let mut versions = self.iter_versions(*index);
-            let last = versions.next()?;
-            let old_record = versions.last().unwrap_or(last).old_record.clone();
-            (old_record.is_some() || last.new_record.is_some()).then(|| RowWrite {
-                tree: last.tree,
-                key: last.key.clone(),
-                old_record,
-                new_record: last.new_record.clone(),
-                removal: None,
-            })
+    /// Returns the net change of the key whose last write is at `last_index`.
+    fn find_change(self, last_index: usize) -> Option<RowWrite> {
+        let mut versions = self.iter_versions(last_index);
+        let last = versions.next()?;
+        let old_record = versions.last().unwrap_or(last).old_record.clone();
+        (old_record.is_some() || last.new_record.is_some()).then(|| RowWrite {
+            tree: last.tree,
+            key: last.key.clone(),
+            old_record,
+            new_record: last.new_record.clone(),
+            removal: None,
         })
     }
 
@@ -227,6 +226,56 @@ mod tests {
         assert_eq!(Vec::from_iter(buffer.iter_changes()), expected);
         buffer.truncate(0);
         assert_eq!((buffer.get_size(), buffer.iter_changes().count()), (0, 0));
+    }
+
+    /// The buffer grows past the size of its inline index, and shrinks again.
+    #[test]
+    fn lookups_agree_with_a_scan_of_the_log() {
+        let mut buffer = WriteBuffer::default();
+        for step in 0..600_usize {
+            let hash = step.wrapping_mul(0x9E37_79B9) >> 9;
+            buffer.push(RowWrite {
+                tree: TreeId(2 + hash as u32 % 3),
+                ..create_write((hash / 3 % 20) as i64, "a", ["b", "c", ""][step % 3])
+            });
+            match step % 100 {
+                99 => buffer.truncate(0),
+                9 | 19 | 79 => buffer.truncate(buffer.len() / 2),
+                _ => {}
+            }
+            let mut last_writes = std::collections::BTreeMap::new();
+            last_writes
+                .extend((buffer.get_writes().iter()).map(|it| ((it.tree, it.key.clone()), it)));
+            assert!(
+                buffer
+                    .iter_changes()
+                    .eq(last_writes.values().copied().cloned())
+            );
+            for (tree, rowid) in (1..6).flat_map(|tree| (0..21).map(move |it| (TreeId(tree), it))) {
+                let (writes, key) = (buffer.view_tree(tree, usize::MAX), Key::from_rowid(rowid));
+                let expected = || last_writes.values().copied().filter(|it| it.tree == tree);
+                assert_eq!(writes.is_empty(), expected().next().is_none());
+                assert_eq!(writes.find_write(&key), expected().find(|it| it.key == key));
+                let find = |start, direction| writes.find_next_write(start, direction);
+                let (included, excluded) = (Bound::Included(&key), Bound::Excluded(&key));
+                assert_eq!(
+                    find(included, Direction::Forward),
+                    expected().find(|it| it.key >= key)
+                );
+                assert_eq!(
+                    find(excluded, Direction::Forward),
+                    expected().find(|it| it.key > key)
+                );
+                assert_eq!(
+                    find(included, Direction::Backward),
+                    expected().rfind(|it| it.key <= key)
+                );
+                assert_eq!(
+                    find(excluded, Direction::Backward),
+                    expected().rfind(|it| it.key < key)
+                );
+            }
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod buffer;
+mod buffer_index;
 mod commit_index;
 mod key;
 mod key_encoding;

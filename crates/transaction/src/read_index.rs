@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Key, KeyRange, RowFilter, RowWrite, TreeId};
 
+/// A tree without reads keeps its allocations for the next one, within these limits.
+const MAX_SPARE_BUCKET_COUNT: usize = 8;
+const MAX_SPARE_TREE_COUNT: usize = 512;
+
 /// The entries, present or future, on which one movement of a cursor depends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
@@ -77,7 +81,7 @@ impl<T: Copy + Eq> ReadIndex<T> {
     }
 
     pub fn remove(&mut self, read: &Read, value: T) {
-        let prefix = read.range.get_common_prefix();
+        let (prefix, tree_count) = (read.range.get_common_prefix(), self.trees.len());
         if let Some(tree) = self.trees.get_mut(&read.tree)
             && let Some(bucket) = tree.buckets.get_mut(prefix)
         {
@@ -86,7 +90,12 @@ impl<T: Copy + Eq> ReadIndex<T> {
                 tree.buckets.remove(prefix);
             }
             if tree.buckets.is_empty() {
-                self.trees.remove(&read.tree);
+                tree.prefix_sizes.clear();
+                if tree.buckets.capacity() > MAX_SPARE_BUCKET_COUNT
+                    || tree_count > MAX_SPARE_TREE_COUNT
+                {
+                    self.trees.remove(&read.tree);
+                }
             }
         }
     }

@@ -119,8 +119,7 @@ impl Locks {
 
     /// Returns whether `session` has the database exclusively, and no other one has row locks.
     pub fn is_only_writer(&self, session: SessionId) -> bool {
-        self.holds_database_lock(session, true)
-            && self.get_table().count_holders(&LockTarget::Database) == 1
+        self.holds_database_lock(session, true) && !self.has_other_writer(session)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -13,7 +13,8 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 use tenure_protocol::SessionId;
 
 use super::mode::ModeSet;
@@ -79,10 +80,25 @@ impl Waiter {
     }
 }
 
+/// Most keys have one.
+type Holders = SmallVec<[Holder; 1]>;
+
+fn serialize_holders<S: Serializer>(holders: &Holders, serializer: S) -> Result<S::Ok, S::Error> {
+    holders[..].serialize(serializer)
+}
+
+fn deserialize_holders<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Holders, D::Error> {
+    Vec::deserialize(deserializer).map(Holders::from_vec)
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Lock {
     /// Sorted by session.
-    pub holders: Vec<Holder>,
+    #[serde(
+        serialize_with = "serialize_holders",
+        deserialize_with = "deserialize_holders"
+    )]
+    pub holders: Holders,
     pub waiters: VecDeque<Waiter>,
     pub grant_count: u64,
     /// Includes every mode of `holders`, so that a compatible request need not visit them.
@@ -171,7 +187,6 @@ impl Lock {
                 grant_number: self.grant_count,
             };
             if self.holders.is_empty() {
-                self.holders.reserve_exact(1);
                 self.possible_modes = ModeSet::default();
             }
             self.holders.insert(index, holder);

@@ -7,6 +7,7 @@
 //! All waits are in one graph. A deadlock is resolved by the wait that closes it.
 
 mod deadlock;
+mod intentions;
 mod listing;
 mod lock;
 mod mode;

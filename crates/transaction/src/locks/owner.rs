@@ -2,9 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::lock::{Holder, Lock};
+use super::intentions::Intentions;
+use super::lock::Lock;
 use super::{LockKind, LockMode, LockRequest, LockTarget};
 use crate::Read;
+
+/// Enough for a transaction that writes two or three rows.
+const INITIAL_ACQUISITION_CAPACITY: usize = 10;
 
 /// A point in the sequence of a transaction's acquisitions. The default is its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,7 +40,7 @@ impl Acquisition {
                     } else {
                         0
                     };
-                    2 * (size_of::<(LockTarget, Lock)>() + key_size) + size_of::<Holder>()
+                    2 * (size_of::<(LockTarget, Lock)>() + key_size)
                 }
                 Self::Read(read, _) => size_of::<Read>() + read.get_size(),
             }
@@ -64,6 +68,12 @@ pub(super) struct Owner {
     pub outcome: Option<WaitOutcome>,
     /// A deadlock has let a write ignore the read locks of its transaction.
     pub was_deadlocked: bool,
+    /// The `acquisitions` that the table's locks do not list. An importer lists them all.
+    #[serde(skip)]
+    pub intentions: Intentions,
+    /// It is false only if no lock on a key or a release has had the session as a holder together with a waiter.
+    #[serde(skip)]
+    pub may_be_awaited: bool,
 }
 
 impl Owner {
@@ -71,6 +81,9 @@ impl Owner {
     pub fn record_acquisition(&mut self, acquisition: Acquisition) -> usize {
         let (Acquisition::Lock(.., kind) | Acquisition::Read(_, kind)) = acquisition;
         let size = acquisition.get_size();
+        if self.acquisitions.capacity() == 0 {
+            self.acquisitions.reserve(INITIAL_ACQUISITION_CAPACITY);
+        }
         match kind {
             LockKind::Transaction | LockKind::Optional => self.acquisitions.push(acquisition),
             LockKind::Predicted => self.predictions.push(acquisition),

@@ -3,10 +3,11 @@
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
 
+use super::intentions::Intention;
 use super::lock::Lock;
+use super::mode::ModeSet;
 use super::owner::{Acquisition, Owner};
 use super::read_locks::Exemption;
 use super::{LockKind, LockMode, LockPosition, LockRequest, LockTarget, WaitOutcome};
@@ -16,9 +17,9 @@ use crate::{Key, RowWrite, TreeId};
 /// The table keeps the capacity for this many locks when they are released.
 const MAX_SPARE_CAPACITY: usize = 1024;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct LockTable {
-    /// Only the targets that have a holder.
+    /// Only the targets that have a holder. It omits the `intentions` of the owners.
     pub(super) locks: FxHashMap<LockTarget, Lock>,
     /// Only the sessions that hold a lock, wait, or have an outcome to take.
     pub(super) owners: FxHashMap<SessionId, Owner>,
@@ -27,7 +28,6 @@ pub struct LockTable {
     pub(super) delayed_writes: FxHashMap<SessionId, Vec<RowWrite>>,
     pub(super) exemptions: Vec<Exemption>,
     pub(super) size: usize,
-    #[serde(skip)]
     pub(super) woken_sessions: Vec<SessionId>,
 }
 
@@ -48,25 +48,32 @@ impl LockTable {
             && self.holds_lock(session, &request.target, request.mode)
         {
             return None;
-        } else if request.get_parent().is_some() && self.is_overtaken(session) {
-            return Some(LockRequest::for_database(false));
-        } else if let Some(parent) = request.get_parent()
-            && !self.holds_lock(session, &parent.target, parent.mode)
-            && let Some(conflict) = self.acquire_until_conflict(session, &parent)
+        } else if !self.has_parent_intentions(session, request)
+            && let Some(parent) = request.get_parent()
         {
-            return Some(conflict);
+            if self.is_overtaken(session) {
+                return Some(LockRequest::for_database(false));
+            } else if !self.holds_lock(session, &parent.target, parent.mode)
+                && let Some(conflict) = self.acquire_until_conflict(session, &parent)
+            {
+                return Some(conflict);
+            }
         }
         let LockRequest {
             target, mode, kind, ..
         } = request;
         if *mode == LockMode::DuplicateCheck || matches!(target, LockTarget::Release(_)) {
             return (!self.is_available(session, request)).then(|| request.clone());
+        } else if self.try_add_intention(session, request) {
+            return None;
         }
         let lock = self.locks.entry(target.clone()).or_default();
         if !lock.is_available(session, *mode) {
             return Some(request.clone());
         } else if lock.add_mode(session, *mode, *kind) {
-            self.record_acquisition(session, Acquisition::Lock(target.clone(), *mode, *kind));
+            let owner = self.owners.entry(session).or_default();
+            owner.may_be_awaited |= !lock.waiters.is_empty();
+            self.size += owner.record_acquisition(Acquisition::Lock(target.clone(), *mode, *kind));
         }
         None
     }
@@ -79,12 +86,13 @@ impl LockTable {
 
     /// Iterates over the sessions that have written or locked rows.
     pub fn iter_writing_sessions(&self) -> impl Iterator<Item = SessionId> {
+        let target = &LockTarget::Database;
         let holders = self
             .locks
-            .get(&LockTarget::Database)
+            .get(target)
             .into_iter()
             .flat_map(|it| &it.holders);
-        holders.map(|holder| holder.session)
+        (holders.map(|it| it.session)).chain(self.iter_intention_holders(target).map(|it| it.0))
     }
 
     pub(super) fn record_acquisition(&mut self, session: SessionId, acquisition: Acquisition) {
@@ -136,6 +144,7 @@ impl LockTable {
                         .locks
                         .get(target)
                         .is_none_or(|lock| lock.is_available(session, request.mode))
+                    && (self.iter_conflicting_intentions(session, request).next()).is_none()
             }
         }
     }
@@ -149,6 +158,7 @@ impl LockTable {
         let mut sessions = (request.get_parent()).map_or_else(Vec::new, |parent| {
             self.list_conflicting_sessions(session, &parent)
         });
+        sessions.extend(self.iter_conflicting_intentions(session, request));
         if let Some(lock) = self.locks.get(&request.target) {
             let waiters = (lock.waiters.iter())
                 .filter(|it| it.session != session && it.mode.conflicts_with(request.mode));
@@ -162,22 +172,21 @@ impl LockTable {
         sessions
     }
 
+    fn get_required_modes(&self, session: SessionId, target: &LockTarget) -> ModeSet {
+        let holder = (self.locks.get(target)).and_then(|lock| lock.find_holder(session));
+        holder.map(|it| it.get_required_modes()).unwrap_or_default()
+            | self.get_intention_modes(session, target)
+    }
+
     /// Returns whether `session` has a required lock in exactly `mode`.
     pub fn holds_lock(&self, session: SessionId, target: &LockTarget, mode: LockMode) -> bool {
-        let holder = self
-            .locks
-            .get(target)
-            .and_then(|lock| lock.find_holder(session));
-        holder.is_some_and(|holder| holder.get_required_modes().contains(mode))
+        self.get_required_modes(session, target).contains(mode)
     }
 
     /// Returns whether a required lock of `session` keeps others from locking `target` in `mode`.
     pub fn excludes_mode(&self, session: SessionId, target: &LockTarget, mode: LockMode) -> bool {
-        let holder = self
-            .locks
-            .get(target)
-            .and_then(|lock| lock.find_holder(session));
-        holder.is_some_and(|holder| holder.get_required_modes().conflicts_with(mode))
+        self.get_required_modes(session, target)
+            .conflicts_with(mode)
     }
 
     /// Iterates over the required locks of the session's transaction.
@@ -383,12 +392,18 @@ impl LockTable {
     ) {
         // All modes of a target are removed before it is granted, or a later waiter could get it first.
         let mut awaited_targets = Vec::new();
+        let mut owner = self.owners.get_mut(&session);
         for acquisition in acquisitions {
             self.size = self.size.saturating_sub(acquisition.get_size());
             match acquisition {
                 Acquisition::Read(read, kind) => self.read_locks.remove(&read, (session, kind)),
                 Acquisition::Lock(target, mode, kind) => {
-                    if let Entry::Occupied(mut entry) = self.locks.entry(target) {
+                    if let Some(intention) = Intention::from_lock(&target, mode, kind)
+                        && let Some(Owner { intentions, .. }) = &mut owner
+                        && let Some(index) = intentions.iter().position(|it| *it == intention)
+                    {
+                        intentions.swap_remove(index);
+                    } else if let Entry::Occupied(mut entry) = self.locks.entry(target) {
                         entry.get_mut().remove_mode(session, Some(mode), kind);
                         if !entry.get().waiters.is_empty() {
                             awaited_targets.push(entry.key().clone());
@@ -434,6 +449,8 @@ impl LockTable {
                     waiter.kind,
                 ));
             }
+            // Further sessions may wait behind it.
+            owner.may_be_awaited = true;
             (owner.wait, owner.outcome) = (None, Some(WaitOutcome::Granted));
             self.woken_sessions.push(waiter.session);
         });
@@ -453,10 +470,6 @@ impl LockTable {
 
     pub fn count_locks(&self) -> usize {
         self.owners.values().map(Owner::count_locks).sum()
-    }
-
-    pub fn count_holders(&self, target: &LockTarget) -> usize {
-        self.locks.get(target).map_or(0, |lock| lock.holders.len())
     }
 
     pub fn count_locks_of(&self, session: SessionId) -> usize {
@@ -492,6 +505,14 @@ impl LockTable {
                 || !lock.waiters.iter().all(|it| has_wait(it.session))
             {
                 return Err(format!("the waiters of {target:?} are invalid"));
+            }
+            let has_intention =
+                |session: &_| !self.get_intention_modes(*session, target).is_empty();
+            if matches!(target, LockTarget::Database | LockTarget::Table(_))
+                && !lock.has_only_intentions(target)
+                && self.owners.keys().any(has_intention)
+            {
+                return Err(format!("{target:?} has holders that it does not list"));
             }
             waiter_count += lock.waiters.len();
         }

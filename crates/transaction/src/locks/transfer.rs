@@ -79,6 +79,7 @@ impl LockExporter {
             acquisitions: Vec::new(),
             predictions: owner.predictions.clone(),
             wait: owner.wait.clone(),
+            intentions: Default::default(),
             ..*owner
         };
         LockTableImage {
@@ -133,6 +134,7 @@ impl LockTable {
         self.import_delta(image.delta)?;
         for (session, mut owner) in image.owners {
             let predictions = std::mem::take(&mut owner.predictions);
+            owner.may_be_awaited = true;
             owner.acquisitions = self
                 .owners
                 .remove(&session)

@@ -3,7 +3,7 @@
 use tenure_protocol::SessionId;
 
 use super::lock::{Lock, Waiter};
-use super::owner::{Acquisition, Wait};
+use super::owner::{Acquisition, Owner, Wait};
 use super::read_locks::Exemption;
 use super::{LockKind, LockMode, LockRequest, LockTable, LockTarget, WaitOutcome};
 
@@ -73,6 +73,13 @@ impl LockTable {
             lock.add_mode(holder, LockMode::Exclusive, LockKind::Transaction);
         } else if lock.is_stalled && kind == LockKind::Predicted {
             return self.end_wait(session, WaitOutcome::Abandoned);
+        }
+        if lock.waiters.is_empty() && matches!(target, LockTarget::Key(..) | LockTarget::Release(_))
+        {
+            for holder in &lock.holders {
+                (self.owners.get_mut(&holder.session).into_iter())
+                    .for_each(|it| it.may_be_awaited = true);
+            }
         }
         lock.waiters.push_back(Waiter {
             session,
@@ -274,11 +281,15 @@ impl LockTable {
         let has_waiter = |target: &LockTarget| {
             (self.locks.get(target)).is_some_and(|it| it.has_waiter_for(session))
         };
-        self.owners.get(&session).is_some_and(|owner| {
+        let is_awaited = |owner: &Owner| {
             has_waiter(&LockTarget::Release(session))
                 || (owner.predictions.iter().chain(&owner.acquisitions))
                     .take(MAX_SEARCHED_LOCK_COUNT)
                     .any(|it| matches!(it, Acquisition::Lock(target @ LockTarget::Key(..), ..) if has_waiter(target)))
+        };
+        self.owners.get(&session).is_some_and(|owner| {
+            debug_assert!(owner.may_be_awaited || !is_awaited(owner));
+            owner.may_be_awaited && is_awaited(owner)
         })
     }
 }
