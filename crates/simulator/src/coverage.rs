@@ -42,6 +42,10 @@ define_events! {
     RequestNotExecuted,
     /// A freeze stopped a request after some of its steps.
     RequestSuspended,
+    /// A queued commit waited from before a freeze until after the thaw.
+    CommitDelayedAcrossThaw,
+    /// A freeze came between the publication of a queued commit and the end of its request.
+    CompletionDelayedAcrossFreeze,
     /// A client got `25P03`.
     TransactionTimedOut,
     GatewayRevoked,

@@ -61,6 +61,7 @@ pub struct Engine {
     /// The first one holds the write lock.
     pub(super) lock_queue: VecDeque<SessionId>,
     pub(super) is_frozen: bool,
+    pub(super) freeze_count: u64,
     committed_row_ids: BTreeSet<u64>,
     /// The largest id that is committed, or that a transaction has reserved.
     pub(super) last_row_id: u64,
@@ -111,6 +112,7 @@ impl Engine {
             sessions: BTreeMap::new(),
             lock_queue: VecDeque::new(),
             is_frozen: false,
+            freeze_count: 0,
             committed_row_ids: BTreeSet::new(),
             last_row_id: 0,
             staged_writes: HashMap::new(),

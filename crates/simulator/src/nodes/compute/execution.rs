@@ -18,6 +18,8 @@ use crate::statement::{Row, encode_value, get_run_time, is_append};
 
 /// These commits stand for those that are too large for one record.
 const STAGED_COMMIT_PERCENT: u64 = 30;
+/// These stand for the commits that an executor applies, and whose batch another request publishes.
+const QUEUED_COMMIT_PERCENT: u64 = 10;
 
 impl HostedWriter {
     /// Runs `request` until it first waits, so that the engine knows it before any later action.
@@ -108,6 +110,12 @@ impl HostedWriter {
     ) -> Result<Option<usize>, SqlError> {
         self.update_engine(|engine| engine.start_request(session, state))?;
         for (index, step) in request.steps.iter().enumerate() {
+            let is_queued = !matches!(step, Step::Begin(_))
+                && self.engine.borrow().needs_write_lock(session, step)
+                && draw_bool(QUEUED_COMMIT_PERCENT);
+            if is_queued && self.wait_for_next_poll().await && !self.engine.borrow().is_frozen {
+                record_event(Event::CommitDelayedAcrossThaw);
+            }
             if !self.wait_until_runnable(session, step).await {
                 self.update_engine(|engine| engine.suspend_step(session));
                 return Ok(Some(index));
@@ -116,6 +124,9 @@ impl HostedWriter {
                 self.stage_writes(session).await;
             }
             rows.extend(self.update_engine(|engine| engine.run_step(session, step, state))?);
+            if is_queued && self.wait_for_next_poll().await {
+                record_event(Event::CompletionDelayedAcrossFreeze);
+            }
             if let Some(run_time) = get_run_time(step) {
                 self.run_long_read(session, run_time).await?;
             }
@@ -138,6 +149,17 @@ impl HostedWriter {
             run_with_timeout(fetch_time, self.engine_changed.wait_until(is_frozen)).await;
         }
         !is_frozen()
+    }
+
+    /// Neither a freeze nor an interrupt ends this wait. Returns whether the engine has frozen during it.
+    async fn wait_for_next_poll(&self) -> bool {
+        let freeze_count = self.engine.borrow().freeze_count;
+        sleep(draw_duration(
+            100,
+            get_cluster().scenario.max_execution_time_us,
+        ))
+        .await;
+        self.engine.borrow().freeze_count > freeze_count
     }
 
     async fn stage_writes(&self, session: SessionId) {

@@ -39,6 +39,7 @@ impl Engine {
             return Err(blockers);
         }
         self.is_frozen = true;
+        self.freeze_count += 1;
         let late_readers = self.sessions.iter().filter(|(_, it)| it.is_in_long_read);
         Ok(late_readers.map(|(id, _)| *id).collect())
     }
