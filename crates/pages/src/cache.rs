@@ -26,7 +26,7 @@ use crate::header::{HEADER_PAGE, has_schema_change};
 use crate::history::{History, PageVersion};
 use crate::last_written::LastWrittenLsns;
 use crate::probation::Probation;
-use crate::published::{PagePublisher, SharedPages, SupersededPage};
+use crate::published::{ExpiredPages, PagePublisher, SharedPages, SupersededPage};
 use crate::stamped_page::{StampedPage, copy_page};
 
 const MIN_CAPACITY: usize = 8;
@@ -243,6 +243,22 @@ impl PageCache {
         Some(pages)
     }
 
+    pub(crate) fn take_expired_pages(&mut self) -> Option<ExpiredPages> {
+        self.publisher.as_mut().map(|it| it.take_expired_pages())
+    }
+
+    /// Precedes [`Self::advance`] with `changes` of another thread, so that its misses in the processor's cache overlap.
+    pub(crate) fn prefetch_changes(&self, changes: &[(PageNumber, StampedPage)]) {
+        for (number, page) in changes {
+            page.prefetch_count();
+            (self.publisher.iter()).for_each(|it| it.directory.prefetch_slot(*number));
+        }
+        for (number, _) in changes {
+            let first_lsn = self.pages.get(number).map(|it| it.first_lsn);
+            std::hint::black_box((first_lsn, self.recent_writes.get(*number)));
+        }
+    }
+
     /// Publishes a bounded number of further pages, and returns whether all are published. From then on, so is
     /// each page that joins the cache, and another thread seldom has to ask for one.
     fn publish_next_pages(&mut self) -> bool {
@@ -262,7 +278,7 @@ impl PageCache {
             && let Some(page) = self.pages.get(&number)
         {
             let first_lsn = page.first_lsn.min(self.recent_writes.get(number));
-            (publisher.directory).set_head(number, (first_lsn, &page.data), None);
+            let _ = (publisher.directory).set_head(number, (first_lsn, &page.data), None);
         }
     }
 
@@ -274,7 +290,7 @@ impl PageCache {
         for number in numbers {
             if let Some(page) = self.pages.get(&number) {
                 let first_lsn = page.first_lsn.min(self.recent_writes.get(number));
-                (publisher.directory).set_head(number, (first_lsn, &page.data), None);
+                let _ = (publisher.directory).set_head(number, (first_lsn, &page.data), None);
                 if first_lsn <= lsn {
                     continue;
                 }
@@ -307,10 +323,10 @@ impl PageCache {
             if let Some(page) = page
                 && publisher.is_sharing(lsn)
                 && !self.history.is_following
-                && self.history.is_visible(&previous.lsns)
             {
                 self.history.remove_head(number, &previous.page);
-                match publisher.replace_head((lsn, page), previous) {
+                let is_visible = self.history.is_visible(&previous.lsns);
+                match publisher.replace_head((lsn, page), previous, is_visible) {
                     Some(version) => previous = version,
                     None => return,
                 }

@@ -1,8 +1,8 @@
 //! The cached pages that other threads can read without the writer's thread.
 //!
 //! The [`PageDirectory`] is a direct-mapped table. A slot has the head version of one page, and superseded versions.
-//! Only the writer's thread changes it, and never blocks on a reader: it spins briefly for a locked slot, and then
-//! invalidates the head with an atomic store. A superseded version stays true forever, so it needs no invalidation.
+//! Only the writer's thread adds versions, and never blocks on another thread: it spins briefly for a locked slot, and
+//! then invalidates the head with an atomic store. A superseded version stays true forever, so any thread may remove it late.
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -12,6 +12,7 @@ use std::sync::{OnceLock, RwLock, RwLockWriteGuard};
 use smallvec::SmallVec;
 use tenure_protocol::Lsn;
 use tenure_protocol::page::PageNumber;
+use tenure_runtime::locality::prefetch_for_write;
 
 use crate::stamped_page::{PageStamp, StampedPage};
 
@@ -87,11 +88,18 @@ impl Slot {
     }
 
     fn try_lock(&self) -> Option<RwLockWriteGuard<'_, Versions>> {
-        (0..MAX_LOCK_ATTEMPT_COUNT).find_map(|_| {
-            let guard = self.versions.try_write();
-            guard.inspect_err(|_| std::hint::spin_loop()).ok()
-        })
+        spin_for_lock(|| self.versions.try_write().ok())
     }
+}
+
+fn spin_for_lock<T>(try_lock: impl Fn() -> Option<T>) -> Option<T> {
+    (0..MAX_LOCK_ATTEMPT_COUNT).find_map(|_| {
+        let guard = try_lock();
+        if guard.is_none() {
+            std::hint::spin_loop();
+        }
+        guard
+    })
 }
 
 impl Versions {
@@ -143,7 +151,8 @@ impl PageDirectory {
     }
 
     pub fn find_superseded(&self, number: PageNumber, lsn: Lsn) -> Option<SupersededVersion> {
-        let versions = self.find_slot(number)?.versions.read().ok()?;
+        let slot = self.find_slot(number)?;
+        let versions = spin_for_lock(|| slot.versions.try_read().ok())?;
         let version = versions.find_superseded(number, lsn)?;
         Some(SupersededVersion {
             number,
@@ -180,32 +189,39 @@ impl PageDirectory {
         Some(&self.get_chunk(number).get()?[number as usize % SLOTS_PER_CHUNK])
     }
 
+    /// Precedes a change of the page's slot.
+    pub fn prefetch_slot(&self, number: PageNumber) {
+        self.find_slot(number)
+            .into_iter()
+            .for_each(prefetch_for_write);
+    }
+
     pub fn has_head(&self, number: PageNumber) -> bool {
         (self.find_slot(number)).is_some_and(|slot| slot.has_head(number))
     }
 
     /// Must accompany each replacement of a cached page. `page` is its head version from `first_lsn` on. Readers
-    /// find `superseded` from the same moment. Returns that if the slot is locked.
+    /// find `superseded` from the same moment. Returns the slot's previous head, or `superseded` if the slot is locked.
     pub fn set_head(
         &self,
         number: PageNumber,
         (first_lsn, page): (Lsn, &StampedPage),
         superseded: Option<SupersededVersion>,
-    ) -> Option<SupersededVersion> {
+    ) -> Result<Option<StampedPage>, Option<SupersededVersion>> {
         let create_chunk = || (0..SLOTS_PER_CHUNK).map(|_| Slot::default()).collect();
         let chunk = self.get_chunk(number).get_or_init(create_chunk);
         let slot = &chunk[number as usize % SLOTS_PER_CHUNK];
         let versions = slot.try_lock();
         slot.head_stamp.store(NO_STAMP, Release);
         let Some(mut versions) = versions else {
-            return superseded;
+            return Err(superseded);
         };
-        versions.head = Some(page.clone());
+        let previous = versions.head.replace(page.clone());
         versions.superseded.extend(superseded);
         slot.head_number.store(number, Release);
         slot.head_first_lsn.store(first_lsn.0, Release);
         slot.head_stamp.store(page.get_stamp().into(), Release);
-        None
+        Ok(previous)
     }
 
     /// Must accompany each removal of a cached page.
@@ -218,9 +234,16 @@ impl PageDirectory {
         }
     }
 
-    /// Removes the superseded version that ends at `last_lsn`. Returns `None` if its slot is locked.
-    pub fn remove_superseded(&self, number: PageNumber, last_lsn: Lsn) -> Option<StampedPage> {
-        let superseded = &mut self.find_slot(number)?.try_lock()?.superseded;
+    /// Removes the superseded version that ends at `last_lsn`. Returns `None` if its slot is locked, unless it `may_block`.
+    pub fn remove_superseded(
+        &self,
+        (number, last_lsn): (PageNumber, Lsn),
+        may_block: bool,
+    ) -> Option<StampedPage> {
+        let slot = self.find_slot(number)?;
+        let mut versions =
+            (slot.try_lock()).or_else(|| may_block.then(|| slot.versions.write().ok())?)?;
+        let superseded = &mut versions.superseded;
         let index = (superseded.iter())
             .position(|it| it.number == number && *it.lsns.end() == last_lsn)
             .expect("the slot has each superseded version that the publisher has queued");
@@ -279,13 +302,12 @@ mod tests {
                         page: create_page(number, lsn - 1),
                     };
                     let head = (Lsn(lsn), &create_page(number, lsn));
-                    if directory.set_head(number, head, Some(superseded)).is_none() {
+                    if directory.set_head(number, head, Some(superseded)).is_ok() {
                         keys.push_back((number, Lsn(lsn - 1)));
                     }
                 }
                 directory.set_head_lsn(Lsn(lsn));
-                while keys.len() > 8 && directory.remove_superseded(keys[0].0, keys[0].1).is_some()
-                {
+                while keys.len() > 8 && directory.remove_superseded(keys[0], false).is_some() {
                     keys.pop_front();
                 }
             }
@@ -295,9 +317,9 @@ mod tests {
     #[test]
     fn locked_slot_loses_its_head() {
         let directory = PageDirectory::new(1, Lsn(2));
-        directory.set_head(7, (Lsn(1), &create_page(7, 1)), None);
+        let _ = directory.set_head(7, (Lsn(1), &create_page(7, 1)), None);
         let reader = directory.find_slot(7).unwrap().versions.read();
-        directory.set_head(7, (Lsn(2), &create_page(7, 2)), None);
+        let _ = directory.set_head(7, (Lsn(2), &create_page(7, 2)), None);
         drop(reader);
         assert!(directory.find_page(7, Lsn(2)).is_none());
     }

@@ -40,7 +40,7 @@ pub use history::PageVersion;
 pub use last_written::LastWrittenLsns;
 pub use leaf_scan::LeafScan;
 pub use private_pages::{PrivatePages, UndoPosition};
-pub use published::SharedPages;
+pub use published::{ExpiredPages, SharedPages};
 pub use remote::{PageProvider, RemotePages, Retention};
 pub use remote_commit::{CommitPart, PartAllocations, RemoteCommit, SharedFreeList};
 pub use snapshot::Snapshot;

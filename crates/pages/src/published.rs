@@ -24,9 +24,48 @@ const VISITS_PER_VERSION: usize = 3;
 /// Lets the versions expire after the load has ended.
 const MIN_VISIT_COUNT: usize = 8;
 
+/// The writer's thread frees the expired pages by itself if no executor has taken this many.
+const MAX_EXPIRED_PAGE_COUNT: usize = 4096;
+
 /// Lets another thread read the cached pages at any snapshot, with [`RemotePages::from_shared`](crate::RemotePages::from_shared).
 #[derive(Clone)]
 pub struct SharedPages(pub(crate) Arc<PageDirectory>);
+
+/// Versions that no snapshot needs. Dropping it frees them, which misses the processor's cache several times for each.
+pub struct ExpiredPages {
+    directory: Arc<PageDirectory>,
+    /// Versions of the directory, by their last LSNs.
+    keys: Vec<(PageNumber, Lsn)>,
+    pages: Vec<StampedPage>,
+}
+
+impl ExpiredPages {
+    fn new(directory: &Arc<PageDirectory>) -> Self {
+        Self {
+            directory: directory.clone(),
+            keys: Vec::new(),
+            pages: Vec::new(),
+        }
+    }
+
+    fn free_pages(&mut self, may_block: bool) {
+        self.keys.retain(|key| {
+            let page = self.directory.remove_superseded(*key, may_block);
+            page.map(|page| self.pages.push(page)).is_none()
+        });
+        let page_count = self.pages.len();
+        free_memory(
+            std::mem::take(&mut self.pages),
+            if may_block { 0 } else { page_count },
+        );
+    }
+}
+
+impl Drop for ExpiredPages {
+    fn drop(&mut self) {
+        self.free_pages(true);
+    }
+}
 
 /// A version that one reader's snapshot has, and the head does not.
 pub struct SupersededPage {
@@ -44,6 +83,9 @@ pub(crate) struct PagePublisher {
     /// The directory's superseded versions, in the order of their next visits.
     version_keys: VecDeque<(PageNumber, RangeInclusive<Lsn>)>,
     visit_credit: usize,
+    expired_pages: ExpiredPages,
+    /// An executor has taken the previous `expired_pages`, and will probably take these too.
+    is_freeing_deferred: bool,
     /// The version that the writer's thread has read last.
     last_read_page: Option<StampedPage>,
     /// Each with the LSN of its snapshot.
@@ -56,8 +98,11 @@ impl PagePublisher {
     /// `capacity` is that of the cache, in pages.
     pub fn new(capacity: usize, head_lsn: Lsn) -> Self {
         let slot_count = capacity.saturating_mul(2).min(MAX_SLOT_COUNT);
+        let directory = Arc::new(PageDirectory::new(slot_count, head_lsn));
         Self {
-            directory: Arc::new(PageDirectory::new(slot_count, head_lsn)),
+            expired_pages: ExpiredPages::new(&directory),
+            is_freeing_deferred: false,
+            directory,
             first_unpublished_page: 0,
             sharing_end_lsn: Lsn::ZERO,
             version_keys: VecDeque::new(),
@@ -70,7 +115,8 @@ impl PagePublisher {
 
     /// Frees it, on another thread if that would stall this one. `page_count` is that of the cache.
     pub fn free(self, page_count: usize) {
-        free_memory(self.directory, page_count + self.version_keys.len());
+        let block_count = page_count + self.get_version_count();
+        free_memory((self.expired_pages, self.directory), block_count);
     }
 
     pub fn share_pages(&mut self, head_lsn: Lsn) -> SharedPages {
@@ -84,22 +130,33 @@ impl PagePublisher {
     }
 
     pub fn get_version_count(&self) -> usize {
-        self.version_keys.len()
+        self.version_keys.len() + self.expired_pages.keys.len()
     }
 
-    /// Like [`PageDirectory::set_head`]. Returns `superseded` if the directory has not kept it.
+    pub fn take_expired_pages(&mut self) -> ExpiredPages {
+        self.is_freeing_deferred = true;
+        std::mem::replace(&mut self.expired_pages, ExpiredPages::new(&self.directory))
+    }
+
+    /// Like [`PageDirectory::set_head`]. It keeps `superseded` if that `is_visible`, and returns it if the slot is locked.
     pub fn replace_head(
         &mut self,
         head: (Lsn, &StampedPage),
         superseded: SupersededVersion,
+        is_visible: bool,
     ) -> Option<SupersededVersion> {
         let key = (superseded.number, superseded.lsns.clone());
-        let refused_version = self.directory.set_head(key.0, head, Some(superseded));
-        if refused_version.is_none() {
+        let (mut superseded, expired_pages) = (Some(superseded), &mut self.expired_pages.pages);
+        expired_pages.extend(superseded.take_if(|_| !is_visible).map(|it| it.page));
+        match self.directory.set_head(key.0, head, superseded) {
+            Ok(previous_head) => expired_pages.extend(previous_head),
+            Err(superseded) => return superseded,
+        }
+        if is_visible {
             self.version_keys.push_back(key);
             self.visit_credit += VISITS_PER_VERSION;
         }
-        refused_version
+        None
     }
 
     pub fn find_version(&self, number: PageNumber, lsn: Lsn) -> Option<SupersededVersion> {
@@ -120,19 +177,20 @@ impl PagePublisher {
     pub fn remove_versions(&mut self, history: &History, max_count: usize) {
         let excess_count = self.version_keys.len().saturating_sub(max_count);
         let visit_count = std::mem::take(&mut self.visit_credit).max(MIN_VISIT_COUNT);
-        let mut removed_pages = Vec::new();
+        let expired = &mut self.expired_pages;
         for _ in 0..visit_count.max(excess_count).min(self.version_keys.len()) {
             let is_excess = self.version_keys.len() > max_count;
             let (number, lsns) = (self.version_keys.pop_front()).expect("the count is bounded");
-            let page = (is_excess || !history.is_visible(&lsns))
-                .then(|| self.directory.remove_superseded(number, *lsns.end()));
-            match page.flatten() {
-                Some(page) => removed_pages.push(page),
-                None => self.version_keys.push_back((number, lsns)),
+            match is_excess || !history.is_visible(&lsns) {
+                true => expired.keys.push((number, *lsns.end())),
+                false => self.version_keys.push_back((number, lsns)),
             }
         }
-        let removed_count = removed_pages.len();
-        free_memory(removed_pages, removed_count);
+        self.is_freeing_deferred &=
+            expired.keys.len() + expired.pages.len() <= MAX_EXPIRED_PAGE_COUNT.min(max_count / 4);
+        if !self.is_freeing_deferred {
+            expired.free_pages(false);
+        }
     }
 
     pub fn has_readers(&self) -> bool {
@@ -196,6 +254,7 @@ mod tests {
         let (mut snapshots, mut miss_count) = (Vec::new(), 0);
         for lsn in (1..500).map(Lsn) {
             let pages = cache.share_pages().unwrap();
+            let _expired_pages = random.random_bool(0.5).then(|| cache.take_expired_pages());
             snapshots.push(cache.get_head().lsn);
             cache.open_snapshot(cache.get_head().lsn);
             while snapshots.len() > random.random_range(0..12) {

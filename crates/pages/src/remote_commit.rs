@@ -280,6 +280,7 @@ impl PageStore {
         if commit.changed_pages.is_empty() && commit.page_count == head.page_count {
             return Ok(());
         }
+        self.cache.borrow().prefetch_changes(&commit.changed_pages);
         (self.index_pages).record_writes(|| commit.changed_pages.iter().map(|it| it.0));
         let changes = (commit.changed_pages.into_iter()).map(|(number, page)| (number, Some(page)));
         self.cache.borrow_mut().stop_following();

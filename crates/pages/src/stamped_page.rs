@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tenure_protocol::page::Page;
+use tenure_runtime::locality::prefetch_for_write;
 
 /// Unique in the process. It ascends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +39,11 @@ impl StampedPage {
 
     pub fn into_data(self) -> Box<Page> {
         Arc::unwrap_or_clone(self.data)
+    }
+
+    /// Precedes a clone on another thread than the one that has created it.
+    pub(crate) fn prefetch_count(&self) {
+        prefetch_for_write(&*self.data);
     }
 
     pub fn get_stamp(&self) -> PageStamp {

@@ -23,7 +23,7 @@ use crate::header::{HEADER_PAGE, read_form_record, write_form_record};
 use crate::index_pages::IndexPages;
 use crate::staging::StagedRun;
 use crate::stamped_page::{StampedPage, copy_page};
-use crate::{SharedPages, Storage, TaskAccessor};
+use crate::{ExpiredPages, SharedPages, Storage, TaskAccessor};
 
 /// The record of a smaller commit grows as needed, and is built without yielding.
 const MIN_LARGE_COMMIT_PAGE_COUNT: usize = 128;
@@ -83,6 +83,11 @@ impl PageStore {
     /// For some time after a call, it also has the superseded versions that open snapshots can read.
     pub fn share_pages(&self) -> Option<SharedPages> {
         self.cache.borrow_mut().share_pages()
+    }
+
+    /// The caller should have an executor drop the result.
+    pub fn take_expired_pages(&self) -> Option<ExpiredPages> {
+        self.cache.borrow_mut().take_expired_pages()
     }
 
     /// Passes the page as of `lsn` to `read`. Returns false on a miss.

@@ -8,13 +8,30 @@ const CACHE_LINE_SIZE: usize = 64;
 
 /// Starts to load `value` into the processor's cache, without waiting for it.
 #[inline]
-pub fn prefetch_value<T>(value: &T) {
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    iter_lines(value).for_each(prefetch_line);
+}
+
+/// Like [`prefetch_value`], and also takes `value` out of the caches of the other cores.
+#[inline]
+pub fn prefetch_for_write<T: ?Sized>(value: &T) {
+    for address in iter_lines(value) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: The instruction faults at no address, and a processor that lacks it ignores it.
+        unsafe {
+            std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        prefetch_line(address);
+    }
+}
+
+#[inline]
+fn iter_lines<T: ?Sized>(value: &T) -> impl Iterator<Item = *const i8> {
     let start = std::ptr::from_ref(value).cast::<i8>();
     let first_line = start.map_addr(|address| address & !(CACHE_LINE_SIZE - 1));
-    let size = start.addr() % CACHE_LINE_SIZE + size_of::<T>();
-    for offset in (0..size).step_by(CACHE_LINE_SIZE) {
-        prefetch_line(first_line.wrapping_add(offset));
-    }
+    let size = start.addr() % CACHE_LINE_SIZE + size_of_val(value);
+    ((0..size).step_by(CACHE_LINE_SIZE)).map(move |offset| first_line.wrapping_add(offset))
 }
 
 #[cfg(target_arch = "x86_64")]

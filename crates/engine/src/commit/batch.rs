@@ -12,6 +12,7 @@ use tenure_pages::Version;
 use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::statement::SessionState;
 use tenure_protocol::{Lsn, SessionId};
+use tenure_runtime::locality::prefetch_value;
 use tenure_transaction::{ReadSet, RowWrite, WriteFilter};
 
 use crate::connection::Connection;
@@ -22,6 +23,8 @@ use crate::transaction::Transaction;
 
 /// Bounds one apply, which cannot yield.
 pub const MAX_BATCH_BUFFER_SIZE: usize = 64 << 10;
+/// The processor prefetches the rest of a longer record by itself.
+const MAX_PREFETCHED_SIZE: usize = 256;
 
 /// Validated commits, in their serial order. Nothing else may commit between their validation and their apply.
 #[derive(Default)]
@@ -143,6 +146,10 @@ impl CommitBatch {
         base: Version,
         marks: SequenceHighWaterMarks,
     ) {
+        let writes = self.iter_changes().flatten();
+        for record in writes.flat_map(|it| it.old_record.iter().chain(&it.new_record)) {
+            prefetch_value(&record[..record.len().min(MAX_PREFETCHED_SIZE)]);
+        }
         shared.confirm_sequences(&self.list_sessions(), marks);
         for commit in self.commits {
             let writes = (&commit.changes[..], commit.logged_reads);

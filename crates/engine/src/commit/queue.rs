@@ -215,7 +215,10 @@ async fn prepare_on_executors(
             .filter(|_| !batch.only_deletes()),
     };
     let (config, context) = (&shared.config, &shared.task_context);
-    (shared.executors.prepare_commit(config, context, input)).await
+    (shared
+        .executors
+        .prepare_commit(config, context, input, shared.store.take_expired_pages()))
+    .await
 }
 
 fn publish_remote_commit(

@@ -12,7 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use tenure_pages::{
-    CommitPart, RemoteCommit, RemotePages, SharedFreeList, SharedPages, Snapshot, Version,
+    CommitPart, ExpiredPages, RemoteCommit, RemotePages, SharedFreeList, SharedPages, Snapshot,
+    Version,
 };
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::SessionState;
@@ -77,6 +78,8 @@ struct ApplyProgress {
 pub struct ApplyJob {
     apply: Arc<SharedApply>,
     executor_index: usize,
+    /// The executor frees them after its part.
+    expired_pages: Option<ExpiredPages>,
     _load: [LoadCounter; 2],
 }
 
@@ -87,6 +90,7 @@ impl Dispatcher {
         config: &DatabaseConfig,
         context: &TaskContext,
         input: ApplyInput,
+        mut expired_pages: Option<ExpiredPages>,
     ) -> Option<RemoteCommit> {
         let executors = config.executors?;
         let write_count: usize = input.changes.iter().map(|it| it.len()).sum();
@@ -115,6 +119,7 @@ impl Dispatcher {
             let job = ApplyJob {
                 apply: apply.clone(),
                 executor_index,
+                expired_pages: expired_pages.take(),
                 _load: self.add_load(executor_index),
             };
             self.send_job(config, context, executor_index, Job::Apply(job.into()));
@@ -225,7 +230,8 @@ impl SharedApply {
 }
 
 impl WorkerDatabase {
-    pub async fn run_apply(self: Rc<Self>, job: Box<ApplyJob>) {
+    pub async fn run_apply(self: Rc<Self>, mut job: Box<ApplyJob>) {
+        let _expired_pages = job.expired_pages.take();
         let (apply, input) = (job.apply.clone(), &job.apply.input);
         if !apply.is_awaited() {
             return;
