@@ -55,6 +55,11 @@ impl CommitBatch {
         Vec::from_iter(self.commits.iter().flat_map(|it| &it.sessions).copied())
     }
 
+    /// Returns whether another session waits for a lock of one of its commits.
+    pub fn is_awaited(&self, shared: &DatabaseState) -> bool {
+        (self.commits.iter()).any(|it| shared.get_locks().is_awaited(it.sessions[0]))
+    }
+
     /// A batch without commits stores only marks.
     pub fn get_record_origin(&self) -> RecordOrigin {
         match self.commits.is_empty() {

@@ -199,7 +199,11 @@ async fn prepare_on_executors(
     batch: &CommitBatch,
     marks: &SequenceHighWaterMarks,
 ) -> Option<RemoteCommit> {
+    // The hops would lengthen the time for which a hot row is locked.
+    let is_urgent = batch.count_commits() < shared.config.executors?.min_commit_count
+        && batch.is_awaited(shared);
     if !is_backlog(shared, batch.count_commits())
+        || is_urgent
         || !shared.executors.accepts_batches()
         || has_index_change(shared)
     {
