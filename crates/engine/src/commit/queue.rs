@@ -4,6 +4,7 @@
 //! effect at one point on this thread, and only if each of its requests could still commit then. Anything unusual
 //! refuses a commit, which then takes the write lock by itself. `journal/decisions/engine/commit-queue.md` has the reasons.
 
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -101,11 +102,17 @@ pub async fn try_queue_marks(shared: &DatabaseState, task: &Task) -> Result<bool
 async fn drive_queue(shared: Rc<DatabaseState>) {
     let write_lock = &shared.get_locks().write_lock;
     let write_guard = write_lock.acquire(DRIVER_SESSION).await;
-    let mut commits = shared.commit_queue.list_waiting_commits();
+    let (queue, storage) = (&shared.commit_queue, &shared.store.storage);
+    let mut commits = queue.list_waiting_commits();
     while !commits.is_empty() {
+        // Commits that waited for the log one by one would each need a record and an apply of their own.
+        if !has_log_capacity(&shared) {
+            poll_fn(|context| storage.poll_write_capacity(context)).await;
+            commits = queue.list_waiting_commits();
+        }
         commit_batch(&shared, &write_guard, commits).await;
         write_guard.clear_running_commits();
-        commits = shared.commit_queue.list_waiting_commits();
+        commits = queue.list_waiting_commits();
         // The next holder may wait for their locks, and the detection of deadlocks does not see this queue.
         if write_lock.has_waiters() {
             (commits.drain(..)).for_each(|it| it.set_state(CommitState::Refused));
@@ -165,7 +172,7 @@ fn validate_commits(
     commits: Vec<Rc<QueuedCommit>>,
 ) -> (CommitBatch, Vec<Rc<QueuedCommit>>) {
     let (mut batch, mut members) = (CommitBatch::default(), Vec::with_capacity(commits.len()));
-    let is_open = is_queue_open(shared) && has_log_capacity(shared);
+    let is_open = is_queue_open(shared);
     for queued in commits {
         if batch.get_size() >= MAX_BATCH_SIZE {
             break;

@@ -118,6 +118,26 @@ async fn batch_takes_effect_only_when_it_is_published_and_later_commits_share_th
 }
 
 #[tokio::test(start_paused = true)]
+async fn commits_wait_for_log_capacity_together() {
+    let executor = ManualExecutor::create(|it| it.min_commit_count = 100).await;
+    let (mut clients, fixture) = (executor.start_updates::<5>().await, &executor.fixture);
+    let initial_lsn = fixture.database.get_head_lsn();
+    fixture.storage.is_log_full.set(true);
+    let mut commits = pin!(join_all(clients.iter_mut().map(|it| it.query("COMMIT"))));
+    assert!(futures::poll!(&mut commits).is_pending());
+    // The first has the write lock. The log is full again when the others get it.
+    fixture.storage.is_log_full.set(false);
+    fixture.storage.fills_log.set(true);
+    for _ in 0..10 {
+        assert!(futures::poll!(&mut commits).is_pending());
+    }
+    fixture.storage.fills_log.set(false);
+    fixture.storage.is_log_full.set(false);
+    commits.await;
+    assert_eq!(fixture.database.get_head_lsn().0, initial_lsn.0 + 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn light_load_uses_no_executor() {
     let mut executor = ManualExecutor::create(|it| it.min_commit_count = 3).await;
     let mut clients = executor.start_updates::<2>().await;

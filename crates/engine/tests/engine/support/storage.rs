@@ -33,6 +33,8 @@ pub struct MemoryStorage {
     pub fetch_delay: Cell<Option<Duration>>,
     pub do_fetches_fail: Cell<bool>,
     pub is_log_full: Cell<bool>,
+    /// Each record sets `is_log_full`.
+    pub fills_log: Cell<bool>,
     /// `None` is the head.
     pub durable_lsn: Cell<Option<Lsn>>,
     /// A staged commit waits while the log has at least this many records.
@@ -154,6 +156,7 @@ impl Storage for MemoryStorage {
     }
 
     fn append_record(&self, bytes: Bytes, origin: RecordOrigin) {
+        (self.is_log_full).update(|is_full| is_full || self.fills_log.get());
         assert_ne!(
             origin,
             RecordOrigin::Unknown,
