@@ -20,6 +20,8 @@ use crate::statement::{Row, encode_value, get_run_time, is_append};
 const STAGED_COMMIT_PERCENT: u64 = 30;
 /// These stand for the commits that an executor applies, and whose batch another request publishes.
 const QUEUED_COMMIT_PERCENT: u64 = 10;
+/// Longer than a writer at first waits for its requests after a freeze.
+const MAX_FROZEN_DELAY: Duration = Duration::from_secs(1);
 
 impl HostedWriter {
     /// Runs `request` until it first waits, so that the engine knows it before any later action.
@@ -159,7 +161,12 @@ impl HostedWriter {
             get_cluster().scenario.max_execution_time_us,
         ))
         .await;
-        self.engine.borrow().freeze_count > freeze_count
+        let has_frozen = self.engine.borrow().freeze_count > freeze_count;
+        if has_frozen && draw_bool(50) {
+            let thaw = (self.engine_changed).wait_until(|| !self.engine.borrow().is_frozen);
+            run_with_timeout(MAX_FROZEN_DELAY, thaw).await;
+        }
+        has_frozen
     }
 
     async fn stage_writes(&self, session: SessionId) {
