@@ -32,7 +32,9 @@ pub struct ReadingStatement<'a> {
     /// Includes the statement's own writes and locking clauses.
     pub context: ReadContext,
     pub mode: ConcurrencyControl,
+    /// It may wait for any lock. Otherwise a deadlock has ended such a wait, or it cannot restart.
     pub can_wait: bool,
+    pub can_restart: bool,
 }
 
 pub enum ReadLockOutcome {
@@ -193,15 +195,19 @@ impl Locks {
                         .then(|| lock_clause_ranges(table, session, statement))
                         .flatten()
                 })
-                .or_else(|| table.find_delayed_write(session, statement.reads, kind))
-                .or_else(|| self.find_running_commit(table, session, statement.reads, kind));
+                .or_else(|| table.find_delayed_write(session, statement.reads, kind));
+            // A running commit waits for no lock, so this wait cannot close the deadlock again.
+            let find_commit = || self.find_running_commit(table, session, statement.reads, kind);
             match awaited {
                 Some(request) if statement.can_wait => return ReadLockOutcome::Wait(request),
                 Some(_) if !has_written => return ReadLockOutcome::Unlocked,
-                _ => statement
-                    .reads
-                    .iter()
-                    .for_each(|read| table.lock_read(session, read, kind)),
+                _ => match find_commit() {
+                    Some(request) if statement.can_wait || statement.can_restart && has_written => {
+                        return ReadLockOutcome::Wait(request);
+                    }
+                    Some(_) if !has_written => return ReadLockOutcome::Unlocked,
+                    _ => (statement.reads.iter()).for_each(|it| table.lock_read(session, it, kind)),
+                },
             }
             ReadLockOutcome::Locked
         })

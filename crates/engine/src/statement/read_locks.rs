@@ -26,8 +26,7 @@ pub fn lock_attempt_reads(
     reads: &ReadSet,
 ) -> Option<Restart> {
     let (context, locks) = (scope.context, scope.context.get_locks());
-    let can_wait = !context.waiter.has_abandoned_read_lock();
-    match request_read_locks(scope, execution, kind, reads, can_wait) {
+    match request_read_locks(scope, execution, kind, reads, true) {
         ReadLockOutcome::Unlocked => return None,
         ReadLockOutcome::Wait(request) => return Some(Restart::Wait(request)),
         ReadLockOutcome::Locked => {}
@@ -91,7 +90,7 @@ fn request_read_locks(
     execution: &Execution,
     kind: StatementKind,
     reads: &ReadSet,
-    can_wait: bool,
+    can_restart: bool,
 ) -> ReadLockOutcome {
     if reads.is_empty() || !can_lock_reads(scope) {
         return ReadLockOutcome::Unlocked;
@@ -126,7 +125,8 @@ fn request_read_locks(
             true => ConcurrencyControl::Hybrid,
             false => scope.transaction.mode,
         },
-        can_wait,
+        can_wait: can_restart && !scope.context.waiter.has_abandoned_read_lock(),
+        can_restart,
     };
     scope
         .context
