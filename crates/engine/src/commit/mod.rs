@@ -13,6 +13,6 @@ pub use self::batch::{
     is_batchable_transaction,
 };
 pub use self::queue::{
-    is_backlog, is_queue_busy, is_queue_open, queue_transaction, restore_reads, try_queue_marks,
-    wait_for_commits,
+    is_backlog, is_queue_busy, is_queue_open, prefers_local_batches, queue_transaction,
+    restore_reads, try_queue_marks, wait_for_commits,
 };

@@ -42,13 +42,21 @@ pub fn is_queue_busy(shared: &DatabaseState) -> bool {
     shared.get_locks().write_lock.get_holder() == Some(DRIVER_SESSION)
 }
 
+/// Returns whether autocommit writes should run and commit on this thread, in batches that take no locks. Those chain
+/// the updates of a hot row, whereas each would hold its lock for two hops to the executors.
+pub fn prefers_local_batches(shared: &DatabaseState) -> bool {
+    (shared.config.executors).is_some_and(|it| it.min_request_count > 0)
+        && shared.commit_queue.has_mostly_autocommit_writes()
+}
+
 /// Returns whether a batch of `commit_count` commits is worth the hop to an executor.
 pub fn is_backlog(shared: &DatabaseState, commit_count: usize) -> bool {
-    (shared.config.executors).is_some_and(|it| {
-        // Without a threshold for requests, the executors are always active.
-        commit_count >= it.min_commit_count
-            || it.min_request_count > 0 && shared.executors.is_active()
-    })
+    !prefers_local_batches(shared)
+        && (shared.config.executors).is_some_and(|it| {
+            // Without a threshold for requests, the executors are always active.
+            commit_count >= it.min_commit_count
+                || it.min_request_count > 0 && shared.executors.is_active()
+        })
 }
 
 /// Returns once each of `commits` is committed or refused. Their sessions must keep their locks until then.

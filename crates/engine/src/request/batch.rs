@@ -82,6 +82,7 @@ impl ExecutedWrites {
 
     /// Follows their commit.
     pub fn into_completions(self, shared: &DatabaseState) -> impl Iterator<Item = Completion> {
+        (shared.commit_queue).count_autocommit_writes(self.replies.len());
         (self.replies.into_iter().zip(self.sequence_uses)).map(|(mut reply, statement)| {
             let use_count = &mut reply.state.sequence_use_count;
             *use_count = statement.keep_current_values(&mut shared.get_sequences(), *use_count);

@@ -17,6 +17,10 @@ use tenure_transaction::{CommitReads, ReadSet, RemovedRow, RowWrite};
 
 use crate::task::Task;
 
+/// The score stays the same while a fifth of the commits are those of transactions.
+const TRANSACTION_WEIGHT: usize = 4;
+const MAX_AUTOCOMMIT_SCORE: usize = 512;
+
 /// The writes of one transaction, or of several autocommit statements that succeed or fail together.
 pub struct PendingCommit {
     /// The first has the locks.
@@ -57,6 +61,8 @@ pub struct CommitQueue {
     commits: RefCell<VecDeque<Rc<QueuedCommit>>>,
     /// Present while there is any commit, except during its poll.
     driver: Cell<Option<LocalBoxFuture<'static, ()>>>,
+    /// Rises with each autocommit write, and falls with each transaction that has written.
+    autocommit_score: Cell<usize>,
 }
 
 impl QueuedCommit {
@@ -115,6 +121,18 @@ impl QueuedCommit {
 }
 
 impl CommitQueue {
+    pub fn count_autocommit_writes(&self, write_count: usize) {
+        (self.autocommit_score).update(|it| (it + write_count).min(MAX_AUTOCOMMIT_SCORE));
+    }
+
+    pub fn count_writing_transaction(&self) {
+        (self.autocommit_score).update(|it| it.saturating_sub(TRANSACTION_WEIGHT));
+    }
+
+    pub fn has_mostly_autocommit_writes(&self) -> bool {
+        self.autocommit_score.get() > MAX_AUTOCOMMIT_SCORE / 2
+    }
+
     /// Adds `commits`, and returns once each is committed or refused. Dropping the future refuses the others.
     /// The future of `create_driver` must end only once no commit is waiting or running.
     pub async fn wait_for_commits(

@@ -313,6 +313,10 @@ impl DatabaseState {
             // A client can rely on what it has read before a `ROLLBACK`.
             if transaction.buffer.is_empty() {
                 transaction.log_reads(self.get_locks());
+            } else if transaction.is_autocommit {
+                self.commit_queue.count_autocommit_writes(1);
+            } else {
+                self.commit_queue.count_writing_transaction();
             }
             transaction.discard_buffer();
         }

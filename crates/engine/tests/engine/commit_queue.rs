@@ -138,6 +138,48 @@ async fn commits_wait_for_log_capacity_together() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn read_that_a_deadlock_has_unlocked_still_waits_for_a_running_commit() {
+    let mut executor = ManualExecutor::create(|_| {}).await;
+    let [mut writer, mut reader, committer] = executor.start_updates().await;
+    let batch = executor.queue_commits(&[committer]);
+    let mut write = pin!(writer.query("UPDATE account SET balance = 2 WHERE id = 1"));
+    assert!(futures::poll!(&mut write).is_pending());
+    let mut read = pin!(reader.query("SELECT sum(balance) FROM account WHERE id IN (0, 2)"));
+    assert_blocked(read.as_mut()).await;
+    executor.run_job().await;
+    assert_eq!(batch.await.completions.len(), 1);
+    assert_eq!(read.await, ["1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn autocommit_writes_stay_in_local_batches_until_transactions_return() {
+    let configure = |it: &mut ExecutorConfig| it.min_request_count = 1;
+    let mut executor = ManualExecutor::create(configure).await;
+    let [mut client] = executor.fixture.connect();
+    let update = "UPDATE account SET balance = balance + 1 WHERE id = 0";
+    for (sql, expected_range) in [
+        (update, 200..300),
+        (&*format!("BEGIN;;{update};;COMMIT"), 900..1000),
+    ] {
+        let initial_count = executor.count_batches();
+        let send_requests = async {
+            for _ in 0..1000 {
+                client.query(sql).await;
+            }
+        };
+        tokio::select! {
+            () = send_requests => {}
+            () = executor.jobs.as_mut().for_each(|job| job) => {}
+        }
+        let batch_count = executor.count_batches() - initial_count;
+        assert!(
+            expected_range.contains(&batch_count),
+            "{sql}: {batch_count}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn light_load_uses_no_executor() {
     let mut executor = ManualExecutor::create(|it| it.min_commit_count = 3).await;
     let mut clients = executor.start_updates::<2>().await;

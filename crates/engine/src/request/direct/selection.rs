@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tenure_protocol::statement::{Execution, PragmaSet, Request, Step, TransactionMode};
 use tenure_protocol::{ConcurrencyControl, SessionId};
 
-use crate::commit::is_queue_open;
+use crate::commit::{is_queue_open, prefers_local_batches};
 use crate::connection::{Connection, DispatchPlan};
 use crate::state::{DatabaseState, SessionSlot};
 use crate::task::Placement;
@@ -85,7 +85,7 @@ fn find_plan(
     let can_write = || {
         mode != ConcurrencyControl::Lock
             && !state.is_login_read_only
-            && (!is_autocommit || is_queue_open(shared))
+            && (!is_autocommit || is_queue_open(shared) && !prefers_local_batches(shared))
     };
     let prefers_batch = is_autocommit
         && !shared.executors.backlog.has_transactions()
