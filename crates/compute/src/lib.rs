@@ -43,6 +43,7 @@ mod session_directory;
 mod shard;
 mod size;
 mod spill_options;
+mod staging_window;
 mod standby;
 mod storage;
 mod thread_meter;

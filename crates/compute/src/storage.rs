@@ -28,6 +28,7 @@ use crate::context::ShardContext;
 use crate::load::LoadMeter;
 use crate::pacer::Pacer;
 use crate::prefetch::Prefetcher;
+use crate::staging_window::StagingWindow;
 use crate::uploader_progress::UploaderProgress;
 use crate::warming::Warming;
 use crate::writer_handle::WriterHandle;
@@ -49,6 +50,7 @@ pub struct WriterStorage {
     prefetcher: Rc<Prefetcher>,
     pub warming: Rc<Warming>,
     pacer: RefCell<Pacer>,
+    staging_window: Cell<StagingWindow>,
     uploader_progress: Cell<UploaderProgress>,
     backlog_failures: RefCell<FailureTracker>,
     /// The commits that wait for the acceptors. One that only notifies has no write lock.
@@ -63,6 +65,7 @@ impl WriterStorage {
             writer: Rc::clone(writer),
             load_meter: LoadMeter::default(),
             pacer: RefCell::default(),
+            staging_window: Cell::default(),
             uploader_progress: Cell::default(),
             backlog_failures: operator.track_failures("accept writes").into(),
             subscriber: RefCell::default(),
@@ -270,24 +273,30 @@ impl Storage for WriterStorage {
         (self.writer).update(|machine, now| machine.confirm_sessions(now))
     }
 
-    /// Only one staged record is uncommitted at a time, so the commits of other databases wait behind no more.
     fn wait_for_staging_capacity(self: Rc<Self>, kind: RecordKind) -> LocalBoxFuture<'static, ()> {
-        let poll_capacity = move |context: &mut Context<'_>| {
-            if self.writer.get_machine().get_uncommitted_size() > 0 {
-                self.add_capacity_waiter(context.waker());
-                return Poll::Pending;
-            }
-            self.poll_write_capacity(context)
-        };
-        let failpoint = match kind {
-            RecordKind::Staged { preceding_count } => {
-                format!("before-staged-record-{preceding_count}")
-            }
-            _ => "before-commit-record".to_owned(),
+        let (index, failpoint) = match kind {
+            RecordKind::Staged { preceding_count } => (
+                preceding_count,
+                format!("before-staged-record-{preceding_count}"),
+            ),
+            _ => (0, "before-commit-record".to_owned()),
         };
         Box::pin(async move {
             wait_at_failpoint(&failpoint).await;
-            poll_fn(poll_capacity).await
+            let poll_durability = |context: &mut Context<'_>| {
+                if self.writer.get_machine().get_uncommitted_size() > 0 {
+                    self.add_capacity_waiter(context.waker());
+                    return Poll::Pending;
+                }
+                Poll::Ready(())
+            };
+            if !self.staging_window.get().contains(index) {
+                let start = self.context.scheduler.get_time();
+                poll_fn(poll_durability).await;
+                let wait = self.context.scheduler.get_time().saturating_sub(start);
+                self.staging_window.update(|it| it.advance_to(index, wait));
+            }
+            poll_fn(|context| self.poll_write_capacity(context)).await
         })
     }
 
