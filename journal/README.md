@@ -632,6 +632,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Undone statements failed a commit under `optimistic`](bugs/replay-and-locks/undone-statements-fail-optimistic-commit.md)
 - [Large locking clauses deadlock without a common row (partly fixed)](bugs/replay-and-locks/unlisted-range-false-deadlock.md)
 - [Two large updates passed a row lock to each other for ever](bugs/replay-and-locks/unlisted-range-livelock.md)
+- [A read whose wait had ended a deadlock passed a running commit](bugs/replay-and-locks/unlocked-read-passes-a-running-commit.md)
 - [A rollback past a schema change left reads unlocked](bugs/replay-and-locks/unlocked-reads-after-exclusive-rollback.md)
 - [An UPDATE to the snapshot's value had no effect](bugs/replay-and-locks/update-to-snapshot-value.md)
 - [A waiter lost its turn in a handoff](bugs/replay-and-locks/waiter-loses-turn-in-handoff.md)
@@ -849,6 +850,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Values outside variables did not count in routines](bugs/shared-resources/routine-values.md)
 - [Above its size limit, a database could not drop a column or a key](bugs/shared-resources/size-limit-refuses-drops.md)
 - [One database's regular expressions delayed another's for minutes](bugs/shared-resources/slow-function-queue.md)
+- [Slow syncs stalled a database behind one large commit](bugs/shared-resources/slow-syncs-stall-a-large-commit.md)
 - [A sort of small rows slept for a light neighbour](bugs/shared-resources/sort-sleeps-for-neighbour.md)
 - [One call of SQLite stalled or ended a compute node](bugs/shared-resources/sqlite-calls-without-yield.md)
 - [A bulk insert or a cast overflowed a compute node's stack](bugs/shared-resources/statement-stack-overflow.md)
