@@ -120,6 +120,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [Cold caches and a remote object store](decisions/storage/cold-caches.md)
 - [No periodic work for idle databases](decisions/storage/idle-ticks.md)
+- [Importing a running PostgreSQL database](decisions/storage/import-from-postgresql.md)
 - [Branches, imports and retention](decisions/storage/page-branches.md)
 - [Freeing a deleted database's space](decisions/storage/page-deletion.md)
 - [Moved bytes in the log](decisions/storage/page-deltas.md)
