@@ -101,6 +101,9 @@ pub struct Options {
         hide = true
     )]
     pub min_executor_commits: Option<usize>,
+    /// A batch of commits goes to one executor for each this many of its writes. Tests set 1, which costs CPU
+    #[arg(long, env = "TENURE_MIN_PART_WRITES", value_name = "N", hide = true)]
+    pub min_part_writes: Option<usize>,
     /// The writer's thread repeats the work of its executors, and ends the node if a result differs. It is for tests, and costs all that executors gain
     #[arg(long, env = "TENURE_SHADOW_EXECUTORS", hide = true)]
     pub shadow_executors: bool,
@@ -170,6 +173,7 @@ pub fn run(options: Options) -> Result<(), Error> {
             0 => defaults.max_executor_count,
             count => count.into(),
         },
+        min_part_write_count: (options.min_part_writes).unwrap_or(defaults.min_part_write_count),
         has_shadow_mode: options.shadow_executors,
         ..defaults
     });

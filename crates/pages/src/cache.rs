@@ -257,6 +257,9 @@ impl PageCache {
             let first_lsn = self.pages.get(number).map(|it| it.first_lsn);
             std::hint::black_box((first_lsn, self.recent_writes.get(*number)));
         }
+        if let Some(publisher) = &self.publisher {
+            (changes.iter()).for_each(|(number, _)| publisher.directory.prefetch_versions(*number));
+        }
     }
 
     /// Publishes a bounded number of further pages, and returns whether all are published. From then on, so is

@@ -12,7 +12,7 @@ use std::sync::{OnceLock, RwLock, RwLockWriteGuard};
 use smallvec::SmallVec;
 use tenure_protocol::Lsn;
 use tenure_protocol::page::PageNumber;
-use tenure_runtime::locality::prefetch_for_write;
+use tenure_runtime::locality::{prefetch_address_for_write, prefetch_for_write};
 
 use crate::stamped_page::{PageStamp, StampedPage};
 
@@ -194,6 +194,14 @@ impl PageDirectory {
         self.find_slot(number)
             .into_iter()
             .for_each(prefetch_for_write);
+    }
+
+    /// Follows [`Self::prefetch_slot`], and precedes the addition of a superseded version.
+    pub fn prefetch_versions(&self, number: PageNumber) {
+        if let Some(Ok(versions)) = self.find_slot(number).map(|it| it.versions.try_read()) {
+            let end = versions.superseded.as_ptr_range().end;
+            prefetch_address_for_write(end);
+        }
     }
 
     pub fn has_head(&self, number: PageNumber) -> bool {

@@ -9,13 +9,24 @@ const CACHE_LINE_SIZE: usize = 64;
 /// Starts to load `value` into the processor's cache, without waiting for it.
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    iter_lines(value).for_each(prefetch_line);
+    iter_lines(std::ptr::from_ref(value).cast(), size_of_val(value)).for_each(prefetch_line);
 }
 
 /// Like [`prefetch_value`], and also takes `value` out of the caches of the other cores.
 #[inline]
 pub fn prefetch_for_write<T: ?Sized>(value: &T) {
-    for address in iter_lines(value) {
+    prefetch_range_for_write(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// Like [`prefetch_for_write`]. `address` need not be valid.
+#[inline]
+pub fn prefetch_address_for_write<T>(address: *const T) {
+    prefetch_range_for_write(address.cast(), size_of::<T>());
+}
+
+#[inline]
+fn prefetch_range_for_write(start: *const i8, size: usize) {
+    for address in iter_lines(start, size) {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: The instruction faults at no address, and a processor that lacks it ignores it.
         unsafe {
@@ -27,10 +38,9 @@ pub fn prefetch_for_write<T: ?Sized>(value: &T) {
 }
 
 #[inline]
-fn iter_lines<T: ?Sized>(value: &T) -> impl Iterator<Item = *const i8> {
-    let start = std::ptr::from_ref(value).cast::<i8>();
+fn iter_lines(start: *const i8, size: usize) -> impl Iterator<Item = *const i8> {
     let first_line = start.map_addr(|address| address & !(CACHE_LINE_SIZE - 1));
-    let size = start.addr() % CACHE_LINE_SIZE + size_of_val(value);
+    let size = start.addr() % CACHE_LINE_SIZE + size;
     ((0..size).step_by(CACHE_LINE_SIZE)).map(move |offset| first_line.wrapping_add(offset))
 }
 

@@ -37,6 +37,8 @@ const MAX_INDEXING_KEY_COUNT: u64 = 256;
 /// While old snapshots overlap, each call removes at most this many commits. Removing all that the oldest
 /// snapshot has kept would stall the thread for milliseconds.
 const MAX_REMOVAL_COUNT: usize = 16;
+/// This many lookups of prefixes take less time than the search for a snapshot's first commit.
+const MAX_EARLY_LOOKUP_COUNT: u64 = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Commit {
@@ -449,13 +451,17 @@ impl CommitIndex {
         } else if reads.is_empty() || !self.has_commit_after(since) {
             return false;
         }
-        let mut start = self.find_first_index(since);
-        let key_count = self.count_keys_from(start) + self.key_log.count_keys_since(since);
         let may_have_changed = |read: &Read| {
             let prefix = read.range.get_common_prefix();
             (self.prefixes).has_use(read.tree, prefix, KeyUse::Write, since) != Some(false)
         };
-        if (reads.len() * self.prefixes.count_tables_since(since)) as u64 <= key_count {
+        let lookup_count = (reads.len() * self.prefixes.count_tables_since(since)) as u64;
+        if lookup_count <= MAX_EARLY_LOOKUP_COUNT && !reads.iter().any(may_have_changed) {
+            return false;
+        }
+        let mut start = self.find_first_index(since);
+        let key_count = self.count_keys_from(start) + self.key_log.count_keys_since(since);
+        if lookup_count <= key_count {
             let Some(read) = reads.iter().find(|read| may_have_changed(read)) else {
                 return false;
             };

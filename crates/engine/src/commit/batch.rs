@@ -159,6 +159,7 @@ impl CommitBatch {
         for commit in self.commits {
             let writes = (&commit.changes[..], commit.logged_reads);
             shared.record_commit(commit.sessions[0], base, writes, commit.removed_rows);
+            (shared.garbage).add_changes(commit.changes, commit.buffer_size);
         }
     }
 }

@@ -233,10 +233,14 @@ async fn prepare_on_executors(
         max_size_bytes: (shared.task_context.max_size_bytes.get())
             .filter(|_| !batch.only_deletes()),
     };
+    let garbage = Box::new((
+        shared.store.take_expired_pages(),
+        shared.garbage.take_garbage(),
+    ));
     let (config, context) = (&shared.config, &shared.task_context);
     (shared
         .executors
-        .prepare_commit(config, context, input, shared.store.take_expired_pages()))
+        .prepare_commit(config, context, input, garbage))
     .await
 }
 

@@ -67,6 +67,7 @@ impl Database {
         sessions.shrink_to_fit();
         self.shared.workers.release_worker_databases();
         self.shared.executors.release_worker_databases();
+        self.shared.garbage.clear();
         self.shared.store.cache.borrow_mut().stop_publishing();
         for slot in sessions.values_mut() {
             if let SessionSlot::Idle(session) = slot

@@ -14,6 +14,7 @@ use futures::future::{LocalBoxFuture, ready};
 use tenure_pages::Snapshot;
 use tenure_protocol::SessionId;
 use tenure_protocol::statement::Request;
+use tenure_runtime::locality::prefetch_value;
 use tenure_transaction::ReadSet;
 use tokio::time::timeout;
 
@@ -85,6 +86,7 @@ impl QueuedBatch {
         let is_batchable = |request: &mut (SessionId, Request)| {
             is_commit(&request.1)
                 && find_transaction(shared, shared.sessions.borrow().get(&request.0), request)
+                    .inspect(|it| prefetch_value(it.buffer.get_writes()))
                     .is_some()
         };
         let commits = Vec::from_iter(requests.extract_if(.., is_batchable));

@@ -177,6 +177,8 @@ async fn run_and_autocommit(
         {
             // Its client may be slow to read the rows.
             scope.transaction.page_writes = None;
+            let write_count = usize::from(!scope.transaction.buffer.is_empty());
+            (context.shared.commit_queue).count_autocommit_writes(write_count);
             scope.transaction.discard_buffer();
             scope.release_connection();
             context

@@ -14,6 +14,7 @@ use tenure_transaction::{
 };
 use tokio::time::Instant;
 
+use super::garbage::GarbageList;
 use super::{CommitQueue, Session, SessionSlot, SessionTable};
 use crate::DatabaseConfig;
 use crate::connection::{Connection, ConnectionPool};
@@ -35,6 +36,7 @@ pub struct DatabaseState {
     pub workers: Dispatcher,
     pub executors: Dispatcher,
     pub commit_queue: CommitQueue,
+    pub garbage: GarbageList,
     /// The batches of commits that an executor has applied.
     pub executor_batch_count: Cell<u64>,
     /// Those of them that had several parts.
@@ -88,6 +90,7 @@ impl DatabaseState {
             workers: Dispatcher::for_workers(&config),
             executors: Dispatcher::for_executors(&config),
             commit_queue: CommitQueue::default(),
+            garbage: GarbageList::default(),
             executor_batch_count: Cell::new(0),
             split_batch_count: Cell::new(0),
             executor_statement_count: Cell::new(0),
@@ -318,6 +321,7 @@ impl DatabaseState {
             } else {
                 self.commit_queue.count_writing_transaction();
             }
+            self.garbage.try_take_buffer(&mut transaction.buffer);
             transaction.discard_buffer();
         }
         self.reset_connection(session);

@@ -2,6 +2,7 @@
 
 mod commit_queue;
 mod database;
+mod garbage;
 mod session;
 
 pub use self::commit_queue::{CommitQueue, CommitState, PendingCommit, QueuedCommit};

@@ -12,8 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use tenure_pages::{
-    CommitPart, ExpiredPages, RemoteCommit, RemotePages, SharedFreeList, SharedPages, Snapshot,
-    Version,
+    CommitPart, RemoteCommit, RemotePages, SharedFreeList, SharedPages, Snapshot, Version,
 };
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::SessionState;
@@ -78,8 +77,8 @@ struct ApplyProgress {
 pub struct ApplyJob {
     apply: Arc<SharedApply>,
     executor_index: usize,
-    /// The executor frees them after its part.
-    expired_pages: Option<ExpiredPages>,
+    /// The executor frees it after its part.
+    garbage: Option<Box<dyn Send>>,
     _load: [LoadCounter; 2],
 }
 
@@ -90,7 +89,7 @@ impl Dispatcher {
         config: &DatabaseConfig,
         context: &TaskContext,
         input: ApplyInput,
-        mut expired_pages: Option<ExpiredPages>,
+        garbage: Box<dyn Send>,
     ) -> Option<RemoteCommit> {
         let executors = config.executors?;
         let write_count: usize = input.changes.iter().map(|it| it.len()).sum();
@@ -100,7 +99,8 @@ impl Dispatcher {
             false => 1,
         };
         let mut indexes = Vec::from_iter(0..self.count_executors());
-        indexes.sort_by_cached_key(|index| self.get_queue_length(*index));
+        // An executor without statements is asleep, and its wakeup costs this thread as much as a commit does.
+        indexes.sort_by_cached_key(|index| self.get_queue_length(*index).wrapping_sub(1));
         indexes.truncate(part_count.max(1));
         let (reply, receiver) = oneshot::channel();
         let apply = Arc::new(SharedApply {
@@ -115,11 +115,12 @@ impl Dispatcher {
                 reply: Some(reply),
             }),
         });
+        let mut garbage = Some(garbage);
         for executor_index in indexes {
             let job = ApplyJob {
                 apply: apply.clone(),
                 executor_index,
-                expired_pages: expired_pages.take(),
+                garbage: garbage.take(),
                 _load: self.add_load(executor_index),
             };
             self.send_job(config, context, executor_index, Job::Apply(job.into()));
@@ -231,7 +232,7 @@ impl SharedApply {
 
 impl WorkerDatabase {
     pub async fn run_apply(self: Rc<Self>, mut job: Box<ApplyJob>) {
-        let _expired_pages = job.expired_pages.take();
+        let _garbage = job.garbage.take();
         let (apply, input) = (job.apply.clone(), &job.apply.input);
         if !apply.is_awaited() {
             return;

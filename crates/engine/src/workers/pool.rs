@@ -66,7 +66,7 @@ impl ExecutorConfig {
             // Keeps timeouts under a tenth of the time.
             backoff_time: Duration::from_millis(100),
             // Their apply takes several times as long as a thread needs to wake.
-            min_part_write_count: 24,
+            min_part_write_count: 48,
             can_steal_trees: true,
             // Several times the longest queue of typical statements.
             statement_timeout: Duration::from_millis(20),

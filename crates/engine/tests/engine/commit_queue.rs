@@ -152,6 +152,34 @@ async fn read_that_a_deadlock_has_unlocked_still_waits_for_a_running_commit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn autocommit_writes_stay_in_local_batches_until_transactions_return() {
+    let configure = |it: &mut ExecutorConfig| it.min_request_count = 1;
+    let mut executor = ManualExecutor::create(configure).await;
+    let [mut client] = executor.fixture.connect();
+    let update = "UPDATE account SET balance = balance + 1 WHERE id = 0";
+    for (sql, expected_range) in [
+        (update, 200..300),
+        (&*format!("BEGIN;;{update};;COMMIT"), 900..1000),
+    ] {
+        let initial_count = executor.count_batches();
+        let send_requests = async {
+            for _ in 0..1000 {
+                client.query(sql).await;
+            }
+        };
+        tokio::select! {
+            () = send_requests => {}
+            () = executor.jobs.as_mut().for_each(|job| job) => {}
+        }
+        let batch_count = executor.count_batches() - initial_count;
+        assert!(
+            expected_range.contains(&batch_count),
+            "{sql}: {batch_count}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn light_load_uses_no_executor() {
     let mut executor = ManualExecutor::create(|it| it.min_commit_count = 3).await;
     let mut clients = executor.start_updates::<2>().await;
