@@ -35,6 +35,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [Reusing freed blocks](decisions/engine/allocator.md)
 - [Bulk loads and cache misses](decisions/engine/bulk-loads-and-misses.md)
+- [Several executors apply one batch of commits](decisions/engine/commit-parts.md)
 - [One commit queue, and an executor that applies its batches](decisions/engine/commit-queue.md)
 - [What a connection keeps from an older snapshot](decisions/engine/connection-reuse.md)
 - [A cursor is one enum of states, and a repeated query has a checksum](decisions/engine/cursor-states.md)
@@ -152,6 +153,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Foreign keys over orphans](decisions/transactions/foreign-key-orphans.md) (superseded)
 - [A queue for foreign key actions and checks](decisions/transactions/foreign-key-queue.md)
 - [Why write buffers fell behind on a hot row](decisions/transactions/hot-row.md)
+- [Intention locks stay with their sessions](decisions/transactions/intention-locks.md)
 - [Interactive transactions across a network](decisions/transactions/interactive-transactions.md) (superseded)
 - [Where a transaction's isolation level is chosen](decisions/transactions/isolation-settings.md)
 - [Lock holders run before the turn](decisions/transactions/lock-holder-priority.md)

@@ -25,7 +25,6 @@ batch's base is still the head. The tests' executor runs on the test's thread, a
 - *Several batches in flight.* Each needs its predecessor's pages, and one discarded batch would discard the rest.
 - *A page table with old versions.* Statements on executors will need it. Apply jobs do not.
 
-**Next.** A job for a statement fits beside `Job::Apply`, and `apply_outcome` can judge its result. It needs old versions in the directory, and the
-transaction's buffer in a form that another thread can read. Autocommit writes alone, and commits in a request with other steps, do not yet start an executor.
+**Later.** [Several executors](commit-parts.md) now apply a batch, and the page table has old versions.
 
 [Measurements](../../measurements/writer-under-load.md) show a small gain for some loads, and a loss for another.
