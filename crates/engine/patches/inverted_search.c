@@ -192,9 +192,10 @@ static void codeSearchStart(WhereInfo *pWInfo, WhereLevel *pLevel, int isReverse
 static void codeInvertedLoop(WhereInfo *pWInfo, WhereLevel *pLevel, int isReverse){
   Parse *pParse = pWInfo->pParse;
   Vdbe *v = pParse->pVdbe;
-  int regSearch = ++pParse->nMem, regRowid = ++pParse->nMem, iTable = pLevel->iTabCur;
+  int regSearch = ++pParse->nMem, regTable = ++pParse->nMem, regRowid = ++pParse->nMem, iTable = pLevel->iTabCur;
   int lblBody = sqlite3VdbeMakeLabel(pParse), lblMatch = sqlite3VdbeMakeLabel(pParse);
   codeSearchStart(pWInfo, pLevel, isReverse, regSearch);
+  sqlite3VdbeAddOp2(v, OP_Integer, iTable, regTable);
   /* A pointer counts as NULL. */
   sqlite3VdbeAddOp2(v, OP_IsNull, regSearch, lblMatch);
   sqlite3VdbeAddOp2(v, isReverse ? OP_Last : OP_Rewind, iTable, pLevel->addrBrk);
@@ -205,11 +206,17 @@ static void codeInvertedLoop(WhereInfo *pWInfo, WhereLevel *pLevel, int isRevers
   sqlite3VdbeChangeP5(v, SQLITE_STMTSTATUS_FULLSCAN_STEP);
   sqlite3VdbeGoto(v, pLevel->addrBrk);
   sqlite3VdbeResolveLabel(v, lblMatch);
-  sqlite3VdbeAddFunctionCall(pParse, 0, regSearch, regRowid, 1, &takeMatchFunction, 0);
+  sqlite3VdbeAddFunctionCall(pParse, 0, regSearch, regRowid, 2, &takeMatchFunction, 0);
   sqlite3VdbeAddOp2(v, OP_IsNull, regRowid, pLevel->addrBrk);
   sqlite3VdbeAddOp3(v, OP_SeekRowid, iTable, pLevel->p2, regRowid);
   sqlite3VdbeResolveLabel(v, lblBody);
   assert( sqlite3VdbeCurrentAddr(v)==pLevel->p2 + 6 || pParse->db->mallocFailed );
+}
+
+/* Returns the program of pContext if it has waited for a page since its last lookahead, and otherwise 0. */
+Vdbe *tenure_find_cold_program(sqlite3_context *pContext){
+  const u8 *pFlag = pContext->pVdbe->db->pLookaheadFlag;
+  return pFlag && *pFlag ? pContext->pVdbe : 0;
 }
 
 /* ---- The index's cursor, for the two functions of a search. These return SQLITE_DONE if they find no entry. ---- */

@@ -145,6 +145,7 @@ pub const DEFINITIONS: &[Definition] = &[
     define_parameter("enable_sort", "on", Kind::Boolean),
     define_parameter("escape_string_warning", "on", Kind::Boolean),
     define_parameter("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"])),
+    define_parameter("gin_fuzzy_search_limit", "0", Kind::Text),
     define_parameter(IDLE_IN_TRANSACTION_TIMEOUT, "30s", Kind::Duration),
     define_reported("in_hot_standby", "off", Kind::Constant),
     define_reported("integer_datetimes", "on", Kind::Constant),

@@ -7,6 +7,7 @@ SELECT to_tsvector('The Cats'), plainto_tsquery('The Cats'), get_current_ts_conf
 SET default_text_search_config = 'pg_catalog.english';
 SELECT to_tsvector('The Cats'), plainto_tsquery('The Cats'), get_current_ts_config()::text, 'a cats' @@ 'cat';
 SELECT to_tsvector('missing', 'a');
+SELECT cfgname, oid::regconfig::text, cfgnamespace, cfgparser FROM pg_ts_config WHERE cfgname IN ('simple', 'english');
 
 -- Queries.
 SELECT to_tsquery('english', 'Cats:*AB & !(the <-> dogs | ''fat rats'')'), to_tsquery('english', 'cat <-> the <2> rat'), to_tsquery('english', 'the');
@@ -51,6 +52,8 @@ SELECT column_name, data_type, column_default FROM information_schema.columns WH
 CREATE EXTENSION pg_trgm;
 CREATE TABLE t (name text);
 CREATE INDEX ON t USING gin (name gin_trgm_ops);
+CREATE INDEX ON t USING gist (name gist_trgm_ops (siglen = '32'));
+SET gin_fuzzy_search_limit = 500;
 INSERT INTO t VALUES ('word'), ('two words'), ('Sword-fish'), (''), (NULL), ('école');
 SELECT name, show_trgm(name), similarity(name, 'word'), word_similarity('word', name), strict_word_similarity('word', name), name <-> 'word', 'word' <<-> name, name <->>> 'word' FROM t;
 SELECT name, 'word' <% name, 'word' <<% name, show_limit() FROM t WHERE name % 'word';

@@ -4,6 +4,7 @@
 //!
 //! SQLite keeps each `context` and its `values` valid during the call. The values are those that the C side generates.
 
+use std::collections::VecDeque;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -15,12 +16,16 @@ use tenure_sql::{Value, map_error};
 
 use super::SystemEnvironment;
 use super::functions::scalar_calls::{read_argument, set_error};
+use super::lookahead::{Vdbe, load_rows};
 use super::trees::stored::borrow_bytes;
 
 const POINTER_TYPE: &CStr = c"tenure_search";
 /// In the unit of [`record_work`].
 const SEEK_COST: usize = 1024;
 const ENTRY_COST: usize = 64;
+/// After a page miss, the pages of the next rows are fetched together. Their number doubles between these bounds.
+const MIN_WINDOW_SIZE: usize = 16;
+const MAX_WINDOW_SIZE: usize = 2048;
 
 #[repr(C)]
 struct RawShape {
@@ -39,6 +44,7 @@ struct RawEntry {
 }
 
 unsafe extern "C" {
+    fn tenure_find_cold_program(context: *mut sqlite3_context) -> *mut Vdbe;
     fn tenure_seek_entry(
         context: *mut sqlite3_context,
         cursor_number: c_int,
@@ -59,6 +65,9 @@ struct RunningSearch {
     search: Search,
     cursor_number: c_int,
     is_reverse: bool,
+    /// The rowids that precede the rest of `search`.
+    window: VecDeque<i64>,
+    window_size: usize,
 }
 
 struct IndexCursor {
@@ -67,6 +76,39 @@ struct IndexCursor {
     is_reverse: bool,
     /// The result code of the movement that has failed.
     failure_code: Option<c_int>,
+}
+
+impl RunningSearch {
+    fn find_rowid(&mut self, cursor: &mut IndexCursor) -> Result<Option<i64>, SqlError> {
+        Ok((self.search.take_position(cursor)?).map(|it| cursor.convert_position(it)))
+    }
+
+    fn take_rowid(
+        &mut self,
+        cursor: &mut IndexCursor,
+        table_number: c_int,
+    ) -> Result<Option<i64>, SqlError> {
+        if let Some(rowid) = self.window.pop_front() {
+            return Ok(Some(rowid));
+        }
+        let first = self.find_rowid(cursor)?;
+        let program = unsafe { tenure_find_cold_program(cursor.context) };
+        if first.is_none() || program.is_null() {
+            return Ok(first);
+        }
+        while self.window.len() < self.window_size
+            && let Some(rowid) = self.find_rowid(cursor)?
+        {
+            self.window.push_back(rowid);
+        }
+        self.window_size = MAX_WINDOW_SIZE.min(self.window_size * 2);
+        let connection = unsafe { ffi::sqlite3_context_db_handle(cursor.context) };
+        let rowids = first.iter().chain(&self.window).copied();
+        if let Err(code) = unsafe { load_rows(connection, program, table_number, rowids) } {
+            cursor.check_movement(code)?;
+        }
+        Ok(first)
+    }
 }
 
 impl RawEntry {
@@ -220,6 +262,8 @@ unsafe extern "C" fn tenure_start_search(
             search,
             cursor_number,
             is_reverse: cursor.is_reverse,
+            window: VecDeque::new(),
+            window_size: MIN_WINDOW_SIZE,
         }));
         unsafe {
             ffi::sqlite3_result_pointer(
@@ -233,7 +277,7 @@ unsafe extern "C" fn tenure_start_search(
     });
 }
 
-/// The argument is a result of [`tenure_start_search`]. Returns the next rowid, or NULL after the last one.
+/// The arguments are a result of [`tenure_start_search`] and the number of the table's cursor. Returns the next rowid, or NULL after the last one.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn tenure_take_match(
     context: *mut sqlite3_context,
@@ -246,8 +290,9 @@ unsafe extern "C" fn tenure_take_match(
         return;
     };
     IndexCursor::new(context, running.cursor_number, running.is_reverse).run_action(|cursor| {
-        if let Some(position) = running.search.take_position(cursor)? {
-            unsafe { ffi::sqlite3_result_int64(context, cursor.convert_position(position)) };
+        let table_number = unsafe { ffi::sqlite3_value_int(*values.add(1)) };
+        if let Some(rowid) = running.take_rowid(cursor, table_number)? {
+            unsafe { ffi::sqlite3_result_int64(context, rowid) };
         }
         Ok(())
     });

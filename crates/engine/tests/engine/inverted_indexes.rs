@@ -316,6 +316,30 @@ async fn assert_search_is_indexed(fixture: &Fixture, expected: &[&str]) {
 }
 
 #[tokio::test]
+async fn cold_search_fetches_many_rows_at_once() {
+    /// The 1,000 matches are on different pages.
+    const MAX_FETCH_COUNT: usize = 100;
+    let sql = "CREATE TABLE t (id int, tags int[], padding text);; CREATE INDEX ON t USING gin (tags);; \
+        INSERT INTO t SELECT i, ARRAY[i % 5], repeat('x', 900) FROM generate_series(1, 5000) i";
+    let fixture = Fixture::create(sql).await;
+    for order in ["ASC", "DESC"] {
+        let cold = fixture.reopen(4000);
+        let [mut client] = cold.connect();
+        let search = format!("SELECT id FROM t WHERE tags @> '{{0}}' ORDER BY rowid {order}");
+        let rows = client.query(&search).await;
+        let fetch_count = cold.storage.fetches.borrow().len();
+        assert!(fetch_count <= MAX_FETCH_COUNT, "fetch_count={fetch_count}");
+        assert!(uses_index(&mut client, &search).await);
+        assert_eq!(
+            rows,
+            client
+                .query(&search.replace(" WHERE", " NOT INDEXED WHERE"))
+                .await
+        );
+    }
+}
+
+#[tokio::test]
 async fn index_follows_schema_changes() {
     let fixture = Fixture::create(&format!("{TAGGED_TABLE};; {TAG_INDEX}")).await;
     for sql in [

@@ -52,7 +52,7 @@ pub(super) struct Word<'a> {
 }
 
 impl Configuration {
-    const ALL: [Self; 2] = [Self::Simple, Self::English];
+    pub const ALL: [Self; 2] = [Self::Simple, Self::English];
 
     pub fn get_name(self) -> &'static str {
         match self {

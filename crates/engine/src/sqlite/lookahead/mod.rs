@@ -9,6 +9,7 @@ mod ffi;
 mod interpreter;
 mod program;
 
+use std::cmp::Ordering;
 use std::ffi::c_int;
 
 use rusqlite::ffi::{SQLITE_INTERRUPT, SQLITE_OK, sqlite3};
@@ -16,9 +17,10 @@ use tenure_pages::{PageView, Retention};
 use tenure_protocol::SqlError;
 use tenure_runtime::coroutine::report_failure;
 
-use self::ffi::{Instruction, Operation, Vdbe};
+pub(super) use self::ffi::Vdbe;
+use self::ffi::{Instruction, Operation};
 use self::interpreter::{Budget, Interpreter};
-use self::program::{Cursor, Program};
+use self::program::{Cursor, Program, Value};
 use super::trees::stored::CodeResult;
 use super::vfs::get_main_file;
 use crate::task::{Lookahead, get_lookahead_flag, with_current_task};
@@ -80,6 +82,31 @@ pub(super) fn load_probed_pages<T>(
         view.load_pages(page_numbers, retention)
             .map_err(convert_failure)?;
     }
+}
+
+/// Fetches the pages with `rowids` in the table of that cursor of `program`, which is in a call of a function.
+pub(super) unsafe fn load_rows(
+    connection: *mut sqlite3,
+    program: *mut Vdbe,
+    cursor_number: c_int,
+    rowids: impl Iterator<Item = i64> + Clone,
+) -> CodeResult<()> {
+    Lookahead::clear_flag();
+    let program = unsafe { Program::new(program, 0) };
+    let load = |view: &PageView, _: &mut Lookahead| {
+        load_probed_pages(view, || {
+            let Some(mut cursor) = program.copy_cursor(cursor_number).filter(Cursor::is_main)
+            else {
+                return Ok(());
+            };
+            (rowids.clone().take(view.get_max_lookahead_count())).try_for_each(|it| {
+                cursor
+                    .seek_key(&[Value::Integer(it)], Ordering::Equal)
+                    .map(drop)
+            })
+        })
+    };
+    unsafe { run_if_due(connection, load) }
 }
 
 /// Unlike an I/O error, an interrupt leaves the transaction open.

@@ -13,6 +13,7 @@ mod user_types;
 
 use tenure_sql_core::codec::array::build_array;
 use tenure_sql_core::environment::{Environment, NoEnvironment};
+use tenure_sql_core::text_search::Configuration;
 use tenure_sql_core::value::Value;
 
 use super::builtins::{
@@ -67,6 +68,7 @@ pub(super) fn find_reader(table_name: &str) -> TableReader {
         "pg_shdescription" => define_reader(|it| system::list_comments(it, true), |it, row, name, _| system::read_comment(&it.comments[row.0], name)),
         "pg_statistic_ext" => define_reader(|it| list_all(&it.statistics_objects), |it, row, name, _| indexes::read_statistics_object(it, &it.statistics_objects[row.0], name)),
         "pg_tablespace" => define_reader(|_| list_all(&TABLESPACES), |_, row, name, _| system::read_named_object(TABLESPACES[row.0], name)),
+        "pg_ts_config" => define_reader(|_| list_all(&Configuration::ALL), |_, row, name, _| system::read_search_configuration(Configuration::ALL[row.0], name)),
         "pg_type" => define_reader(|it| list_all(&it.types), |it, row, name, environment| types::read_type(it, &it.types[row.0], name, environment)),
         "pg_trigger" => define_reader(|it| list_all(&it.triggers), |it, row, name, _| constraints::read_trigger(it, &it.triggers[row.0], name)),
         _ => define_reader(|_| Vec::new(), |_, _, _, _| None),

@@ -1,6 +1,7 @@
 //! The small tables: the database, its role, schemas, comments, extensions, collations and access methods.
 
 use tenure_sql_core::environment::Environment;
+use tenure_sql_core::text_search::Configuration;
 use tenure_sql_core::value::Value;
 
 use super::RowKey;
@@ -78,6 +79,18 @@ pub(super) fn read_collation(index: usize, name: &str) -> Option<Value<'static>>
         "collcollate" | "collctype" if index > 0 => COLLATIONS[index].1.into(),
         _ => return read_named_object(COLLATIONS[index], name),
     })
+}
+
+pub(super) fn read_search_configuration(
+    configuration: Configuration,
+    name: &str,
+) -> Option<Value<'static>> {
+    const DEFAULT_PARSER_OID: u32 = 3722;
+    match name {
+        "cfgnamespace" => Some(CATALOG_SCHEMA_OID.into()),
+        "cfgparser" => Some(DEFAULT_PARSER_OID.into()),
+        _ => read_named_object((configuration as u32, configuration.get_name()), name),
+    }
 }
 
 pub(super) fn read_extension<'a>(extension: &'a ExtensionEntry, name: &str) -> Option<Value<'a>> {

@@ -315,6 +315,11 @@ impl Parser<'_> {
             .filter(starts_operator_class)
             .map(|_| self.take_name())
             .transpose()?;
+        // A class's parameters, such as `siglen`, change no result.
+        if operator_class.is_some() && self.accept("(") {
+            self.take_until(&[")"])?;
+            self.expect(")")?;
+        }
         let is_descending = !self.accept("ASC") && self.accept("DESC");
         let null_order = self.take_phrase(&["NULLS FIRST", "NULLS LAST"]);
         let options = KeyOptions {
