@@ -77,6 +77,31 @@ fn many_small_writers_are_spread_until_the_overload_ends() {
 }
 
 #[test]
+fn writers_that_overload_a_thread_with_their_starts_stay() {
+    let mut model = Model::create_crowded(Small, &[0.0; 400]);
+    model.add_node("small-1", 2, None);
+    model.noise = 0.0;
+    for step in 0..20 {
+        for (index, tenant) in model.tenants.iter_mut().enumerate() {
+            tenant.demand = if index / 20 == step { 0.047 } else { 0.0 };
+        }
+        model.run_step();
+        assert!(model.utilizations.values().any(|it| *it >= 0.9));
+    }
+    assert_eq!(model.requests, []);
+}
+
+#[test]
+fn host_that_has_just_come_up_does_not_count_as_faster() {
+    let mut model = Model::create_crowded(Large, &[0.15]);
+    model.speeds = [("large-0".into(), 0.5)].into();
+    model.run_seconds(10);
+    model.add_node("large-1", 4, None);
+    assert_eq!(model.run_seconds(7), []);
+    assert_eq!(model.run_seconds(2), [SlowHost]);
+}
+
+#[test]
 fn simultaneous_overloads_do_not_herd_on_an_empty_node() {
     let mut model = Model::new();
     model.add_node("large-0", 50, None);

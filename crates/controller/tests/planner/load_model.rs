@@ -206,7 +206,7 @@ impl Model {
         self.requests[initial_count..].to_vec()
     }
 
-    fn run_step(&mut self) {
+    pub fn run_step(&mut self) {
         self.step_count += 1;
         let (now, is_round) = (
             STEP * self.step_count,
@@ -282,7 +282,12 @@ impl Model {
             });
         }
         let is_busy = load.busy_time >= STEP.mul_f64(0.8);
-        (load.writers).retain(|it| is_busy || it.thread_time >= STEP / 100);
+        let min_time = if is_busy {
+            Duration::from_nanos(1)
+        } else {
+            STEP / 100
+        };
+        (load.writers).retain(|it| it.thread_time >= min_time);
         load
     }
 

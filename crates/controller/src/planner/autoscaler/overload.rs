@@ -197,6 +197,7 @@ impl OverloadBalancer {
                 }
             }
             if writer.is_pinned
+                || !writer.has_lasting_load
                 || move_count >= MAX_MOVES_PER_THREAD
                 || round.reservations.count_moves() >= MAX_MOVE_COUNT
                 || self.pauses.get(&id).is_some_and(|it| now < it.ends_at)

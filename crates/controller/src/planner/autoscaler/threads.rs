@@ -24,6 +24,8 @@ const UTILIZATION_MEMORY: Duration = Duration::from_secs(3);
 /// A thread without a report for this long is neither a source nor a target.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(1);
 
+/// A writer's load is lasting if two reports within this time list it. A start is in one only.
+const LISTING_MEMORY: Duration = Duration::from_millis(1500);
 /// A writer with this share of a saturated thread would saturate any other.
 const DOMINANT_SHARE: f64 = 0.6;
 /// Fewer simultaneous requests are a batch job rather than a queue.
@@ -40,6 +42,8 @@ const IDLE_SLOWDOWN_MEMORY: Duration = Duration::from_secs(60);
 /// A mean wait for a core of this length counts as half the speed.
 const HALF_SPEED_DELAY: Duration = Duration::from_millis(4);
 const HOST_DELAY_MEMORY: Duration = Duration::from_secs(1);
+/// A host that has just come up has no work yet that would show it slow, and its zone may be catching up.
+const MIN_OBSERVED_TIME: Duration = Duration::from_secs(10);
 
 pub type ThreadId = (NodeId, u16);
 /// The load of each compute thread that answered in one round.
@@ -55,6 +59,8 @@ pub(super) struct Host {
     cpu_slowdown: f64,
     delay_slowdown: f64,
     slow_time: Duration,
+    /// Up to [`MIN_OBSERVED_TIME`].
+    observed_time: Duration,
     /// Omits those without a recent report.
     pub threads: BTreeMap<u16, Thread>,
 }
@@ -71,6 +77,8 @@ pub(super) struct Thread {
     overloaded_time: Duration,
     /// The largest share first.
     pub writers: Vec<Writer>,
+    /// The last report that had each recent writer.
+    listed_at: BTreeMap<WriterId, Duration>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +91,7 @@ pub(super) struct Writer {
     pub offloaded_cores: f64,
     pub concurrency: u32,
     pub is_pinned: bool,
+    pub has_lasting_load: bool,
     /// How long its requests have queued for all the CPU that its size has.
     burst_time: Duration,
 }
@@ -123,6 +132,7 @@ impl Thread {
             };
 
         let previous_writers = std::mem::take(&mut self.writers);
+        (self.listed_at).retain(|_, time| now <= *time + LISTING_MEMORY);
         for demand in &load.writers {
             let share = demand.thread_time.div_duration_f64(interval).min(1.0);
             let offloaded_cores = demand.offloaded_time.div_duration_f64(interval);
@@ -140,6 +150,7 @@ impl Thread {
                 offloaded_cores,
                 concurrency: demand.concurrency,
                 is_pinned: demand.is_pinned,
+                has_lasting_load: self.listed_at.insert(demand.writer, now).is_some(),
                 burst_time,
             });
         }
@@ -177,6 +188,7 @@ impl Host {
             cpu_slowdown: 1.0,
             delay_slowdown: 1.0,
             slow_time: Duration::ZERO,
+            observed_time: Duration::ZERO,
             threads: BTreeMap::new(),
         }
     }
@@ -185,6 +197,7 @@ impl Host {
         let Some(weight) = loads.iter().map(|load| get_weight(load)).max() else {
             return;
         };
+        self.observed_time = (self.observed_time + weight).min(MIN_OBSERVED_TIME);
         let sum =
             |get: fn(&ThreadLoad) -> Duration| loads.iter().map(|it| get(it)).sum::<Duration>();
         let (busy_time, cpu_time) = (sum(|it| it.busy_time), sum(|it| it.cpu_time));
@@ -215,7 +228,9 @@ impl Host {
     /// Returns how much longer work takes on `other`, or exactly 1 if the difference may be noise.
     pub fn compare_speed(&self, other: &Self) -> f64 {
         let ratio = other.get_slowdown() / self.get_slowdown();
-        match ratio.max(ratio.recip()) >= MIN_SLOWDOWN {
+        // Reports of one round can differ in weight.
+        let is_unproven = ratio < 1.0 && other.observed_time + SLOW_AFTER < self.observed_time;
+        match ratio.max(ratio.recip()) >= MIN_SLOWDOWN && !is_unproven {
             true => ratio,
             false => 1.0,
         }
