@@ -24,7 +24,7 @@ from record import (
     Transaction,
     select_events,
 )
-from replay import Violation, check_database
+from replay import OUTCOME_TIMEOUT, Violation, check_database
 from tokens import check_tokens
 
 MAX_HANDOFF_WAIT = 10
@@ -78,6 +78,19 @@ def check_record(events: list[Event]) -> Iterator[Violation]:
                 yield Violation("final_states_differ", f"{final.source} of {database}")
 
 
+def permits_08007(request: Request, faults: list[Fault]) -> bool:
+    """Without a confirmed commit, the gateway must have had no way to learn the outcome."""
+    longest_wait = request.end - request.start
+    if isinstance(request, Transaction):
+        # It has failed for certain if it is interrupted before its commit is sent.
+        if request.outcome != "unknown":
+            return request.outcome == "committed"
+        longest_wait = request.longest_wait
+    has_temp_table = isinstance(request, StateRead) and request.kind == "temp_table"
+    has_gateway_fault = bool(list_gateway_faults(request, faults))
+    return longest_wait >= OUTCOME_TIMEOUT or has_gateway_fault or has_temp_table
+
+
 def list_permitted_errors(request: Request, faults: list[Fault]) -> list[str]:
     permitted = []
     if isinstance(request, Transaction):
@@ -90,8 +103,7 @@ def list_permitted_errors(request: Request, faults: list[Fault]) -> list[str]:
                 permitted.append("40001")
     if faults:
         permitted += [REFUSED] if isinstance(request, Connect | Copy) else ["40001", "57P03"]
-        # A transaction has failed for certain if it is interrupted before its commit is sent.
-        if not isinstance(request, Transaction) or request.outcome != "failed":
+        if permits_08007(request, faults):
             permitted.append("08007")
         if isinstance(request, StateRead) and request.kind == "temp_table":
             permitted.append("57P02")

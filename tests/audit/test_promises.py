@@ -98,7 +98,7 @@ class Record:
         self.rejected = create_write("rejected", 101, DEPOSIT, "failed")
         self.rejected.error = "40001"
         self.uncertain = create_write("uncertain", 103, DEPOSIT, "unknown")
-        self.uncertain.error = "08007"
+        update_event(self.uncertain, error="08007", gateway="paused")
         self.last = create_write("last", 130, DEPOSIT)
         increments = [create_increment(40, 0), create_increment(42, 1)]
         self.token = create_token("token", 5, "a", 7)
@@ -112,7 +112,7 @@ class Record:
             self.uncertain,
             self.last,
         ]
-        self.fault = Fault(start=100, end=120, description="kill the writer")
+        self.fault = Fault(start=100, end=120, description="lose nodes", gateways=["paused"])
         self.connect = Connect(start=101, end=115, database=NAME, error=REFUSED)
         self.state_read = StateRead(
             start=55, end=56, database=NAME, kind="pragma", expected=["1"], observed="1"
@@ -203,6 +203,8 @@ Change = Callable[[Record], object]
 PERMITTED_CHANGES: list[Change] = [
     lambda r: None,
     lambda r: r.applied.remove(r.uncertain),
+    lambda r: update_event(r.uncertain, gateway="other", longest_wait=10),
+    lambda r: update_event(r.uncertain, gateway="other", outcome="committed"),
     lambda r: update_event(r.rejected, start=70, end=71, may_conflict=True),
     lambda r: update_event(r.handoff, end=58, session_state="migrate"),
     lambda r: r.delay_uncertain_commit(longest_wait=10),
@@ -250,6 +252,7 @@ PLANTED_VIOLATIONS: list[tuple[str, Change]] = [
     ("undocumented_error", lambda r: update_event(r.rejected, error="XX000")),
     ("undocumented_error", lambda r: update_event(r.rejected, error="57P02")),
     ("undocumented_error", lambda r: update_event(r.rejected, error="08007")),
+    ("undocumented_error", lambda r: update_event(r.uncertain, gateway="other")),
     ("undocumented_error", lambda r: update_event(r.connect, error=DISCONNECTED)),
     ("lock_held_twice", lambda r: update_event(r.holder, open_end=80.99)),
     ("lock_without_holder", lambda r: update_event(r.refusal, start=81.9)),

@@ -59,10 +59,8 @@ async fn batches_commit_once_through_handoffs_replacements_and_lost_nodes() {
                 None => committed.borrow_mut().push(number),
                 Some("08007") if has_fault.get() => {
                     let detail = response["detail"].as_str().unwrap_or_default();
-                    let is_committed = detail.starts_with("Committed at LSN ");
-                    committed
-                        .borrow_mut()
-                        .extend(is_committed.then_some(number));
+                    assert!(detail.starts_with("Committed at LSN "), "{response}");
+                    committed.borrow_mut().push(number);
                 }
                 Some("57P03" | "40001") if has_fault.get() => failed.borrow_mut().push(number),
                 Some(_) => panic!("{response}"),

@@ -15,8 +15,6 @@ use tokio::task::block_in_place;
 
 use crate::cluster::{Fault, FaultCluster};
 
-const LOST_COMMIT_LABELS: [&str; 3] = ["40001", COMMITTED_LABEL, "08007"];
-
 fn has_only_known_outcomes(error_counts: &BTreeMap<String, u64>) -> bool {
     !error_counts.is_empty()
         && (error_counts.keys()).all(|it| it == "40001" || it == COMMITTED_LABEL)
@@ -82,13 +80,17 @@ async fn fault_benchmark_cuts_off_the_writer_and_restores_the_acceptors() {
     let [report] = &faults::create_reports(&measurements.unwrap(), &result)[..] else {
         panic!("expected one report");
     };
-    assert!(
-        report
-            .error_counts
-            .keys()
-            .any(|it| LOST_COMMIT_LABELS.contains(&&**it)),
-        "{report:?}"
-    );
+    assert!(has_only_known_outcomes(&report.error_counts), "{report:?}");
+    // So none of the errors is a conflict.
+    for (label, outcome) in [("40001", "rolled_back"), (COMMITTED_LABEL, "committed")] {
+        let series = format!("tenure_gateway_lost_requests_total{{outcome=\"{outcome}\"}}");
+        let mut lost_count = 0;
+        for gateway in cluster.list_node_ids("gateway") {
+            lost_count += cluster.fetch_metric(&gateway, &series).await as u64;
+        }
+        let error_count = report.error_counts.get(label).copied().unwrap_or(0);
+        assert_eq!(error_count, lost_count, "{label}: {report:?}");
+    }
 }
 
 #[tokio::test]

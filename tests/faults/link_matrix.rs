@@ -26,7 +26,7 @@ async fn expect_recovery(node: Role, peers: Role, delay_ms: Option<u64>, directi
     let may_lose_writer =
         delay_ms == CUT && node == Compute && matches!(peers, Acceptor | Controller | Gateway);
     let is_permitted = |label: &String| {
-        may_lose_writer && ["40001", "08007", tenure_bench::COMMITTED_LABEL].contains(&&**label)
+        may_lose_writer && ["40001", tenure_bench::COMMITTED_LABEL].contains(&&**label)
     };
     assert!(report.error_counts.keys().all(is_permitted), "{report:?}");
 }

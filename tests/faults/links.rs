@@ -104,10 +104,7 @@ async fn pinned_writer_that_is_cut_off_from_the_gateways_is_replaced() {
     proxies.impair_links(&list_other_nodes(&cluster, &old_node), &[&old_node], Cut);
     proxies.impair_links(&cluster.list_node_ids("gateway"), &[&old_node], Cut);
     let result = query_integer(&client, "EXECUTE marker").await;
-    assert!(
-        matches!(get_sqlstate(&result), Some("40001" | "08007")),
-        "{result:?}"
-    );
+    assert_eq!(get_sqlstate(&result), Some("40001"), "{result:?}");
     assert_eq!(query_integer(&client, "EXECUTE marker").await.unwrap(), 1);
     assert_ne!(cluster.get_writer_node("quiet").await, old_node);
     cluster
@@ -248,7 +245,7 @@ async fn pinned_session_keeps_its_state_when_another_gateway_is_cut_off() {
     proxies.impair_links(&["gateway-2"], &[&old_node], Cut);
     let result = count_items().await;
     assert!(
-        result.is_ok() || matches!(get_sqlstate(&result), Some("40001" | "08007")),
+        result.is_ok() || get_sqlstate(&result) == Some("40001"),
         "{result:?}"
     );
     assert_eq!(count_items().await.unwrap(), item_count);

@@ -96,7 +96,7 @@ fn error_that_the_faults_do_not_permit_is_found() {
         ),
         (
             Faults::lose_writer(),
-            &["57P02", "57P03", "connection_failed"],
+            &["08007", "57P02", "57P03", "connection_failed"],
         ),
         (Faults::lose_everything(), &["XX000", "timeout"]),
     ];

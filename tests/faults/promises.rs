@@ -129,12 +129,14 @@ impl Faults {
     /// Returns whether `outage` may fail a request of the load with `label` through this gateway.
     fn permits_error(&self, outage: &Outage, gateway_index: usize, label: &str) -> bool {
         let is_own_gateway = outage.get_gateway_index() == Some(gateway_index);
+        // A writer rolls back the transactions of a silent gateway, and drops its connection.
+        let is_gateway_paused = self.get_paused_gateway(outage) == Some(gateway_index);
         match label {
-            // A writer rolls back the transactions of a silent gateway, and drops its connection.
-            "40001" | "08007" | tenure_bench::COMMITTED_LABEL => {
-                self.may_lose_writer(outage)
-                    || self.get_paused_gateway(outage) == Some(gateway_index)
+            "40001" | tenure_bench::COMMITTED_LABEL => {
+                self.may_lose_writer(outage) || is_gateway_paused
             }
+            // The outcome stays unknown only if the gateway cannot ask a writer in time.
+            "08007" => self.may_prevent_start(outage) || is_gateway_paused,
             "57P03" => self.may_prevent_start(outage),
             "connection_failed" => is_own_gateway && self.killed_gateways.contains(&gateway_index),
             _ => false,

@@ -181,8 +181,9 @@ async fn writes_run_once_while_releases_race_stops_handoffs_replacements_and_a_f
             let row_count = match get_sqlstate(&result) {
                 Some("40001") if has_fault.get() => 0,
                 Some("08007") if has_fault.get() => {
-                    let sql = format!("SELECT count(*) FROM items WHERE tag = '{tag}'");
-                    query_integer(&client, &sql).await.unwrap().min(1)
+                    let error = result.unwrap_err();
+                    assert!(tenure_bench::is_commit_confirmed(&error), "{error:?}");
+                    1
                 }
                 _ => result.map(|()| 1).unwrap(),
             };
