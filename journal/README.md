@@ -104,6 +104,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Legacy values keep their forms, and each read converts them](decisions/sql/legacy-migration.md)
 - [Statements with literals](decisions/sql/literal-sql.md)
 - [A materialized view is a table beside a hidden view](decisions/sql/materialized-views.md)
+- [The translator rewrites, and SQLite's planner chooses](decisions/sql/optimizer.md)
 - [What unmodified ORM applications need](decisions/sql/orm-applications.md)
 - [A routine's statements run nested in their caller, and any wait repeats the whole statement](decisions/sql/routines.md)
 - [A `ctid` is the rowid, and a match from outside is verified or refused](decisions/sql/row-addresses.md)

@@ -41,6 +41,20 @@ static int hasLaterCondition(WhereClause *pWC, int iTerm, int iSrc){
   return 0;
 }
 
+/* Returns the affinity that a stored index on pKey can be searched with. Text needs no conversion to be compared with a
+** column that has the affinity TEXT. */
+static char getStoredKeyAffinity(Parse *pParse, Expr *pKey){
+  static const char *const azTextFunction[] = {
+    "lower", "upper", "pg_lower", "pg_upper", "pg_json_get_text", "pg_json_get_path_text", "trim", "ltrim", "rtrim"
+  };
+  pKey = sqlite3ExprSkipCollate(pKey);
+  int isText = pKey->op==TK_CONCAT;
+  for(int i=0; pKey->op==TK_FUNCTION && i<ArraySize(azTextFunction); i++){
+    isText |= sqlite3StrICmp(pKey->u.zToken, azTextFunction[i])==0;
+  }
+  return isText && isOptimized(pParse, OPTIMIZE_EXPRESSION_KEYS) ? SQLITE_AFF_TEXT : sqlite3ExprAffinity(pKey);
+}
+
 /* Adds a virtual term that has the left or right operand of the iTerm-th one as the key of its table. */
 static void addExpressionKey(WhereClause *pWC, int iTerm, int isRight){
   WhereInfo *pWInfo = pWC->pWInfo;
@@ -60,8 +74,8 @@ static void addExpressionKey(WhereClause *pWC, int iTerm, int isRight){
   if( ExprHasProperty(pEquality, EP_OuterON) && pEquality->w.iJoin!=pItem->iCursor ) return;
   char affinity = sqlite3ExprAffinity(pKey);
   if( affinity>SQLITE_AFF_NONE && !sqlite3IndexAffinityOk(pEquality, affinity) ) return;
-  /* A stored index on the expression serves only a comparison without an affinity. */
-  if( exprMightBeIndexed(pWInfo->pTabList, aiCurCol, pKey, TK_EQ) && sqlite3IndexAffinityOk(pEquality, affinity) ) return;
+  int isStored = exprMightBeIndexed(pWInfo->pTabList, aiCurCol, pKey, TK_EQ);
+  if( isStored && sqlite3IndexAffinityOk(pEquality, getStoredKeyAffinity(pParse, pKey)) ) return;
 
   Expr *pCopy = sqlite3ExprDup(pParse->db, pEquality, 0);
   if( pParse->db->mallocFailed ){

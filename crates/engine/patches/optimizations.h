@@ -11,6 +11,7 @@
 #define OPTIMIZE_CORRELATED_INDEXES 0x0010
 #define OPTIMIZE_RIGHT_JOIN_INDEXES 0x0020
 #define OPTIMIZE_STABLE_CONSTANTS   0x8000
+#define OPTIMIZE_COLLATED_DISJUNCTIONS 0x20000
 /* Tests use these to reach the plans that their small tables would not get. */
 #define FORCE_SMALL_GROUP_TABLE     0x0040
 #define FORCE_SECOND_FORMS          0x0080
@@ -19,3 +20,4 @@
 
 #define CHOICE_FUNCTION_NAME "tenure_choose"
 typedef struct PlanEstimate PlanEstimate;
+#define INLINEFUNC_tenure_choose 92

@@ -11,6 +11,8 @@
 #define MAX_HASHED_GROUP_COUNT 175 /* 185,000, which is about what MAX_GROUP_TABLE_SIZE holds */
 #define DEFAULT_DISTINCT_COUNT 76 /* 200 */
 #define DEFAULT_LIMIT 66          /* 100 */
+#define PATTERN_SHARE -40         /* 1/16 of the rows match a pattern */
+#define CALL_SHARE -16            /* 1/3 satisfy another function */
 #define LIMIT_MARGIN 20           /* 4 times as many rows, since the matching ones may not be spread evenly */
 #define MAX_SOLVER_LOOP_COUNT 48  /* 28, at which wherePathSolver() caps the executions of a subquery */
 
@@ -34,14 +36,31 @@ static LogEst estimateLookupCost(Parse *pParse, Index *pIndex, LogEst nEntry){
   return sqlite3LogEstAdd(rCached, nPage + rPage);
 }
 
+/* Returns the share of the rows that satisfy pCondition, if that is a call in a join. SQLite assumes nearly all, unless
+** it is a literal pattern, and the translator passes each pattern through a function. */
+static LogEst estimateCallShare(WhereInfo *pWInfo, const Expr *pCondition){
+  if( pCondition->op!=TK_FUNCTION || pWInfo->pTabList->nSrc<2 || !isOptimized(pWInfo->pParse, OPTIMIZE_LOOKUP_COSTS) ) return 0;
+  if( !ExprHasProperty(pCondition, EP_InfixFunc) ) return CALL_SHARE;
+  return pCondition->x.pList->a[0].pExpr->op==TK_STRING ? 0 : PATTERN_SHARE;
+}
+
+/* SQLite assumes a million rows for a VALUES clause that its parser has already compiled. */
+static void estimateValuesClauses(WhereInfo *pWInfo){
+  if( !isOptimized(pWInfo->pParse, OPTIMIZE_LOOKUP_COSTS) ) return;
+  for(int i=0; i<pWInfo->pTabList->nSrc; i++){
+    SrcItem *pItem = &pWInfo->pTabList->a[i];
+    if( !pItem->fg.isSubquery || pItem->fg.isTabFunc || pItem->fg.isIndexedBy || pItem->u1.nRow<2 ) continue;
+    if( pItem->pSTab->tabFlags & TF_Ephemeral ) pItem->pSTab->nRowLogEst = sqlite3LogEst(pItem->u1.nRow);
+  }
+}
+
 /* Returns 0 if the number of distinct values of pKey is unknown. */
 static int estimateDistinctCount(Parse *pParse, Expr *pKey, LogEst *pnValue){
   pKey = sqlite3ExprSkipCollateAndLikely(pKey);
   if( (pKey->op!=TK_COLUMN && pKey->op!=TK_AGG_COLUMN) || pKey->y.pTab==0 ) return 0;
   Table *pTab = pKey->y.pTab;
-  Expr column = *pKey;
-  column.op = TK_COLUMN;
-  if( pKey->iColumn>=0 && tenureEstimateDistinct(pParse, &column, pnValue) ) return 1;
+  tenureLoadEstimates(pParse, pTab);
+  if( pKey->iColumn>=0 && tenureEstimateDistinct(pParse, pKey, pnValue) ) return 1;
   *pnValue = pTab->nRowLogEst;
   for(Index *pIndex=pTab->pIndex; pIndex && pKey->iColumn>=0; pIndex=pIndex->pNext){
     if( pIndex->aiColumn[0]==pKey->iColumn && pIndex->pPartIdxWhere==0 ){
@@ -101,7 +120,7 @@ static LogEst estimateReadFraction(WhereInfo *pWInfo){
   if( !isOptimized(pParse, OPTIMIZE_LIMITED_PLANS) || !estimateRequestedRows(pWInfo, &nRequested) ) return 0;
   for(int i=0; i<pWInfo->nLevel; i++){
     const Table *pTab = pWInfo->pTabList->a[i].pSTab;
-    if( IsOrdinaryTable(pTab) && (pTab->tabFlags & (TF_Ephemeral|TF_HasStat1))==0 ) return 0;
+    if( IsOrdinaryTable(pTab) && (pTab->tabFlags & (TF_Ephemeral|TF_HasStat1|TF_Sampled))==0 ) return 0;
   }
   if( pWInfo->wctrlFlags & WHERE_GROUPBY ) nRow = estimateGroupsOfPlan(pWInfo, pWInfo->pSelect->pGroupBy);
   return MIN(0, nRequested + LIMIT_MARGIN - nRow);
@@ -131,6 +150,18 @@ static int readsOuterQuery(WhereInfo *pWInfo, Expr *pExpr){
 static int hasCorrelatedKey(WhereInfo *pWInfo, const WhereTerm *pTerm){
   return isOptimized(pWInfo->pParse, OPTIMIZE_CORRELATED_INDEXES) && pWInfo->pParse->pTriggerTab==0
       && readsOuterQuery(pWInfo, pTerm->pExpr->pRight);
+}
+
+/* Completes the loop pNew, whose automatic index has the key of pTerm. */
+static void estimateAutomaticIndex(WhereInfo *pWInfo, WhereLoop *pNew, const WhereTerm *pTerm, LogEst nRow){
+  LogEst nValue;
+  if( hasCorrelatedKey(pWInfo, pTerm) ) pNew->wsFlags |= WHERE_CORRELATED_KEY;
+  if( !isOptimized(pWInfo->pParse, OPTIMIZE_LOOKUP_COSTS) ) return;
+  if( pTerm->prereqRight || (pNew->wsFlags & WHERE_CORRELATED_KEY) ) pNew->wsFlags |= WHERE_JOIN_KEY;
+  if( estimateDistinctCount(pWInfo->pParse, pTerm->pExpr->pLeft, &nValue) ){
+    pNew->nOut = MAX(0, nRow - nValue);
+    pNew->rRun = sqlite3LogEstAdd(estLog(nRow), pNew->nOut);
+  }
 }
 
 /* All executions of a correlated subquery share its automatic index. */

@@ -1,6 +1,7 @@
 /*
 ** Chooses between two forms of a condition by their cost. The translator writes `tenure_choose(a, b)` where both select
-** the same rows, and `a` is what the client wrote. Each form is one of these, possibly negated:
+** the same rows, and `a` is closer to what the client wrote. Outside the conjuncts of a condition, both have the same
+** value. Each form is one of these, possibly negated:
 **
 **   - a set, `x IN (uncorrelated query)`, which runs its query once and can drive an index search;
 **   - a probe, `EXISTS (correlated query)`, which runs its query for each row;
@@ -20,6 +21,7 @@
 #define SET_INSERTION_COST 40    /* 16 */
 #define SET_SEARCH_COST 33       /* 10 */
 #define PROBE_START_COST 33      /* 10 */
+#define DEFAULT_PROBE_COST 56    /* 50 */
 #define UNKNOWN_SELECTIVITY (-10) /* 1/2 */
 #define CHOICE_MARGIN 6          /* The second form must be cheaper by a factor of 1.5 */
 
@@ -35,14 +37,31 @@ static int isChoice(const Expr *pExpr){
       && pExpr->x.pList && pExpr->x.pList->nExpr==2;
 }
 
+/* Returns the IN or EXISTS of pForm, or 0. */
+static Expr *findSubqueryTest(Expr *pForm){
+  if( pForm->op==TK_NOT ) pForm = pForm->pLeft;
+  if( pForm->op==TK_CASE && pForm->pLeft==0 ) pForm = pForm->x.pList->a[0].pExpr;
+  if( (pForm->op!=TK_IN && pForm->op!=TK_EXISTS) || !ExprUseXSelect(pForm) ) return 0;
+  return pForm->x.pSelect->pSrc->nSrc>0 && pForm->x.pSelect->pPrior==0 ? pForm : 0;
+}
+
+/* Adds the cost of the subquery of pTerm, which nRow rows reach. The caller of the estimate adds that of an open choice. */
+static void addSubqueryCost(PlanEstimate *p, const WhereTerm *pTerm, LogEst nRow){
+  Expr *pTest = findSubqueryTest(pTerm->pExpr);
+  if( pTerm->isOpenChoice ){
+    p->nTestedRow = nRow;
+  }else if( pTest && pTest->x.pSelect->rTest ){
+    p->rSetup = sqlite3LogEstAdd(p->rSetup, pTest->x.pSelect->rSetup);
+    p->rRun = sqlite3LogEstAdd(p->rRun, nRow + pTest->x.pSelect->rTest);
+  }else if( pTerm->wtFlags & TERM_VARSELECT ){
+    p->rRun = sqlite3LogEstAdd(p->rRun, nRow + DEFAULT_PROBE_COST);
+  }
+}
+
 /* Stores the solution of pWInfo in the estimate that is being made. */
 static void recordEstimate(WhereInfo *pWInfo){
   PlanEstimate *p = pWInfo->pParse->pEstimate;
-  const WhereTerm *pTested = 0;
   Bitmask mReady = 0;
-  for(int i=0; i<pWInfo->sWC.nBase; i++){
-    if( pWInfo->sWC.a[i].isOpenChoice ) pTested = &pWInfo->sWC.a[i];
-  }
   for(int i=0; i<pWInfo->nLevel; i++){
     const WhereLoop *pLoop = pWInfo->a[i].pWLoop;
     LogEst rLoop = p->nRow + pLoop->rRun;
@@ -50,9 +69,10 @@ static void recordEstimate(WhereInfo *pWInfo){
     p->rRun = sqlite3LogEstAdd(p->rRun, rLoop);
     p->nRow += pLoop->nOut;
     mReady |= pLoop->maskSelf;
-    if( pTested && (pTested->prereqAll & ~mReady)==0 ){
-      p->nTestedRow = MIN(rLoop, p->nRow - MIN(pTested->truthProb, 0));
-      pTested = 0;
+    for(int j=0; j<pWInfo->sWC.nBase; j++){
+      const WhereTerm *pTerm = &pWInfo->sWC.a[j];
+      if( (pTerm->prereqAll & ~mReady) || (pTerm->prereqAll & pLoop->maskSelf)==0 || (pTerm->wtFlags & TERM_VIRTUAL) ) continue;
+      addSubqueryCost(p, pTerm, MIN(rLoop, p->nRow - MIN(pTerm->truthProb, 0)));
     }
   }
   LogEst rFraction = getFractionOfOrder(pWInfo, pWInfo->nOBSat);
@@ -81,16 +101,16 @@ static PlanEstimate estimatePlan(const WhereInfo *pQuery, const Expr *pWhere, Lo
   return estimate;
 }
 
+static void makeChoices(const WhereInfo*, Expr *pWhere);
+
+/* Also makes the choices of pSelect. */
 static PlanEstimate estimateSubquery(Parse *pParse, Select *pSelect, LogEst nLoop){
   WhereInfo query = {.pParse = pParse, .pTabList = pSelect->pSrc, .pSelect = pSelect};
+  LogEst nSavedLoop = pParse->nQueryLoop;
+  pParse->nQueryLoop = nLoop;
+  if( pSelect->pWhere ) makeChoices(&query, pSelect->pWhere);
+  pParse->nQueryLoop = nSavedLoop;
   return estimatePlan(&query, pSelect->pWhere, nLoop);
-}
-
-/* Returns the IN or EXISTS of pForm, or 0. */
-static Expr *findSubqueryTest(Expr *pForm){
-  while( pForm && (pForm->op==TK_NOT || pForm->op==TK_TRUTH) ) pForm = pForm->pLeft;
-  if( pForm==0 || (pForm->op!=TK_IN && pForm->op!=TK_EXISTS) || !ExprUseXSelect(pForm) ) return 0;
-  return pForm->x.pSelect->pSrc->nSrc>0 && pForm->x.pSelect->pPrior==0 ? pForm : 0;
 }
 
 /* Returns the share of the rows whose value is among the nRow ones of the set pTest. */
@@ -112,29 +132,28 @@ static void swapForms(Expr *pChoice){
   SWAP(Expr*, pChoice->x.pList->a[0].pExpr, pChoice->x.pList->a[1].pExpr);
 }
 
-/* Returns the cost of pQuery with the first form of pChoice, which is a part of pWhere. rSet is that of building its set. */
-static LogEst estimateForm(const WhereInfo *pQuery, Expr *pWhere, Expr *pChoice, LogEst rSet){
-  Parse *pParse = pQuery->pParse;
+/* Returns the cost of pQuery with the first form of pChoice, which is a part of pWhere. Without a query, it is the cost
+** of evaluating that form in the current loops. */
+static LogEst estimateForm(Parse *pParse, const WhereInfo *pQuery, Expr *pWhere, Expr *pChoice){
   Expr *pTest = findSubqueryTest(pChoice->x.pList->a[0].pExpr);
-  PlanEstimate outer = estimatePlan(pQuery, pWhere, pParse->nQueryLoop);
+  PlanEstimate outer = {.nTestedRow = pParse->nQueryLoop};
+  if( pQuery ) outer = estimatePlan(pQuery, pWhere, pParse->nQueryLoop);
   LogEst rCost = sqlite3LogEstAdd(outer.rSetup, outer.rRun);
   if( pTest==0 ) return rCost;
-  if( pTest->op==TK_IN ) return sqlite3LogEstAdd(sqlite3LogEstAdd(rCost, rSet), outer.nTestedRow + SET_SEARCH_COST);
-  PlanEstimate probe = estimateSubquery(pParse, pTest->x.pSelect, MAX(0, outer.nTestedRow));
-  /* A probe stops at its first row. */
-  LogEst rProbe = sqlite3LogEstAdd(probe.rRun - MAX(0, probe.nRow), PROBE_START_COST);
-  return sqlite3LogEstAdd(sqlite3LogEstAdd(rCost, probe.rSetup), outer.nTestedRow + rProbe);
+  Select *pSelect = pTest->x.pSelect;
+  if( pTest->op==TK_EXISTS ){
+    PlanEstimate probe = estimateSubquery(pParse, pSelect, MAX(0, outer.nTestedRow));
+    pSelect->rSetup = probe.rSetup;
+    /* A probe stops at its first row. */
+    pSelect->rTest = sqlite3LogEstAdd(probe.rRun - MAX(0, probe.nRow), PROBE_START_COST);
+  }
+  return sqlite3LogEstAdd(sqlite3LogEstAdd(rCost, pSelect->rSetup), outer.nTestedRow + pSelect->rTest);
 }
 
-static void makeChoice(const WhereInfo *pQuery, Expr *pWhere, Expr *pChoice){
-  Parse *pParse = pQuery->pParse;
+/* pQuery is 0 unless pChoice is a conjunct of its condition pWhere. */
+static void makeChoice(Parse *pParse, const WhereInfo *pQuery, Expr *pWhere, Expr *pChoice){
   Expr *pSetForm = 0, *pSet = 0;
   pChoice->op2 = CHOICE_MADE;
-  for(int i=0; i<pQuery->pTabList->nSrc; i++) tenureLoadEstimates(pParse, pQuery->pTabList->a[i].pSTab);
-  if( isOptimized(pParse, FORCE_SECOND_FORMS) ){
-    swapForms(pChoice);
-    return;
-  }
   for(int i=0; i<2; i++){
     Expr *pForm = pChoice->x.pList->a[i].pExpr, *pTest = findSubqueryTest(pForm);
     if( pTest && pTest->op==TK_IN ){
@@ -144,14 +163,21 @@ static void makeChoice(const WhereInfo *pQuery, Expr *pWhere, Expr *pChoice){
   }
   if( pSet==0 ) return;
   PlanEstimate set = estimateSubquery(pParse, pSet->x.pSelect, 0);
-  LogEst rSet = sqlite3LogEstAdd(sqlite3LogEstAdd(set.rSetup, set.rRun), set.nRow + SET_INSERTION_COST);
+  pSet->x.pSelect->rSetup = sqlite3LogEstAdd(sqlite3LogEstAdd(set.rSetup, set.rRun), set.nRow + SET_INSERTION_COST);
+  pSet->x.pSelect->rTest = SET_SEARCH_COST;
   LogEst rSelectivity = estimateSetSelectivity(pParse, pSet, set.nRow);
   pChoice->iTable = pSetForm==pSet ? rSelectivity : UNKNOWN_SELECTIVITY;
   pChoice->op2 = CHOICE_OPEN;
-  LogEst rFirst = estimateForm(pQuery, pWhere, pChoice, rSet);
+  LogEst rFirst = estimateForm(pParse, pQuery, pWhere, pChoice);
   swapForms(pChoice);
-  if( estimateForm(pQuery, pWhere, pChoice, rSet) + CHOICE_MARGIN >= rFirst ) swapForms(pChoice);
+  LogEst rSecond = estimateForm(pParse, pQuery, pWhere, pChoice);
+  if( rSecond+CHOICE_MARGIN>=rFirst && !isOptimized(pParse, FORCE_SECOND_FORMS) ) swapForms(pChoice);
   pChoice->op2 = CHOICE_MADE;
+}
+
+/* For a choice whose value is needed. */
+static SQLITE_NOINLINE void makeValueChoice(Parse *pParse, Expr *pChoice){
+  if( pChoice->op2==0 ) makeChoice(pParse, 0, 0, pChoice);
 }
 
 /* Makes the choices among the conjuncts of pPart, one after the other, until *pnRemaining is 0. */
@@ -161,7 +187,7 @@ static void makeChoicesIn(const WhereInfo *pQuery, Expr *pWhere, Expr *pPart, in
     makeChoicesIn(pQuery, pWhere, pPart->pRight, pnRemaining);
   }else if( isChoice(pPart) && pPart->op2==0 && *pnRemaining>0 ){
     --*pnRemaining;
-    makeChoice(pQuery, pWhere, pPart);
+    makeChoice(pQuery->pParse, pQuery, pWhere, pPart);
   }
 }
 

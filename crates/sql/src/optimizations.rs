@@ -32,8 +32,10 @@ impl Optimizations {
     pub const INLINED_FUNCTIONS: Self = Self(0x2000);
     pub const SELECTED_PERCENTILES: Self = Self(0x4000);
     pub const STABLE_CONSTANTS: Self = Self(0x8000);
+    pub const OUTER_JOINS: Self = Self(0x1_0000);
+    pub const COLLATED_DISJUNCTIONS: Self = Self(0x2_0000);
     /// All but those for tests.
-    pub const ALL: Self = Self(0xff3f);
+    pub const ALL: Self = Self(0x3_ff3f);
 
     /// A cursor that moves to a writer of the previous release must get the same plan there.
     pub fn for_version(version: ClusterVersion) -> Self {

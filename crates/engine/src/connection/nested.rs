@@ -159,6 +159,11 @@ impl Plan {
         self.effects.calls_routine || self.translation.nested_use.is_some()
     }
 
+    /// Returns whether its result can depend on the definition of a routine.
+    pub fn uses_routine(&self) -> bool {
+        self.has_nested_statements() || self.translation.has_inlined_call
+    }
+
     /// Returns whether it must run exactly once and to its end, like a write, even if it is a query.
     pub fn may_have_nested_write(&self) -> bool {
         self.translation

@@ -257,7 +257,7 @@ impl Plan {
         let shows_schema = self.effects.has_pragma
             || self.effects.reads_pragma_table
             || self.translation.is_definition
-            || self.has_nested_statements();
+            || self.uses_routine();
         match shows_schema {
             true => Some(SCHEMA_TREE),
             false => (!self.table_use.nested_names.is_empty()).then_some(VIEW_AND_TRIGGER_TREE),

@@ -52,7 +52,7 @@ pub async fn check_definitions(
     let fires_triggers = plan.translation.constraint_mode.is_some() && checks.has_trigger_event();
     let (is_definition, calls_routine) = (
         plan.translation.is_definition,
-        plan.has_nested_statements() || fires_triggers,
+        plan.uses_routine() || fires_triggers,
     );
     let may_write =
         is_definition || plan.needs_write_lock || plan.may_have_nested_write() || fires_triggers;

@@ -143,3 +143,23 @@ async fn an_inlined_function_behaves_like_its_call() {
         .await;
     assert_eq!(client.query("SELECT f(5)").await, ["120"]);
 }
+
+#[tokio::test]
+async fn a_serializable_transaction_reads_the_definition_of_an_inlined_function() {
+    let define = |value: i32| {
+        format!("CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT {value}'")
+    };
+    let fixture = Fixture::create(&format!("CREATE TABLE log (n int);; {}", define(1))).await;
+    let [mut client, mut other] = fixture.connect();
+    for session in [&mut client, &mut other] {
+        session.state.isolation.database = tenure_protocol::IsolationLevel::Serializable;
+    }
+    assert_eq!(client.query("BEGIN;; SELECT f()").await, ["1"]);
+    other
+        .query(&format!("BEGIN;; TABLE log;; {};; COMMIT", define(2)))
+        .await;
+    let result = client
+        .try_query("INSERT INTO log VALUES (1);; COMMIT")
+        .await;
+    assert_eq!(result.unwrap_err().state.to_string(), "40001");
+}

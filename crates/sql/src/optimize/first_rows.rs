@@ -8,6 +8,7 @@ use tenure_sql_core::types::Type;
 use tenure_sql_core::value::Value;
 
 use super::distinct_on::FIRST_ROW_TEST;
+use super::properties::list_read_sources;
 use super::rewrites::Rewriter;
 use crate::optimizations::Optimizations;
 use crate::tree::{
@@ -49,6 +50,48 @@ pub(super) fn find_distinct_window(query: &Query) -> Option<&Window> {
 }
 
 impl Rewriter<'_, '_> {
+    /// Groups the subqueries in the `FROM` clause of `query`, which gets no condition itself, unless it has one for them.
+    pub fn group_first_rows_of_inputs(&mut self, query: &mut Query) {
+        let QueryBody::Select(select) = &mut query.body else {
+            return;
+        };
+        let mut restricted_columns = Vec::new();
+        let mut add_columns = |condition: &Expression| {
+            for conjunct in condition.list_conjuncts() {
+                if list_read_sources(conjunct).len() == 1 {
+                    conjunct.visit(&mut |part| {
+                        restricted_columns.extend(part.as_column());
+                        true
+                    });
+                }
+            }
+            false
+        };
+        select
+            .filter
+            .iter()
+            .for_each(|it| it.visit(&mut add_columns));
+        select.from.iter().for_each(|it| it.visit(&mut add_columns));
+        for (source, origin) in select.from.iter_mut().flat_map(FromItem::list_sources_mut) {
+            if let Origin::Subquery(input) = origin
+                && let (Some(window), QueryBody::Select(input_select)) =
+                    (find_distinct_window(input), &input.body)
+                && !restricted_columns
+                    .iter()
+                    .filter(|it| it.source == source)
+                    .any(|column| {
+                        let index = input_select.outputs[column.index]
+                            .as_column()
+                            .map(|it| it.index);
+                        (window.partition.iter())
+                            .any(|key| key.as_column().map(|it| it.index) == index)
+                    })
+            {
+                self.group_first_rows(input);
+            }
+        }
+    }
+
     /// Returns `None` if it leaves `query` as it is.
     pub fn group_first_rows(&mut self, query: &mut Query) -> Option<()> {
         self.is_enabled(Optimizations::FIRST_ROWS).then_some(())?;

@@ -1,19 +1,17 @@
 //! Replaces the call of a SQL function whose body is one expression with that expression, which an index can serve.
 
-use tenure_sql_core::builtins::{CastContext, Volatility};
+use tenure_sql_core::builtins::Volatility;
 use tenure_sql_core::routines::calls::render_routine_id;
-use tenure_sql_core::split::split_statements;
 use tenure_sql_core::types::Type;
 use tenure_sql_core::value::Value;
 
 use super::properties::has_aggregate;
 use crate::optimizations::Optimizations;
-use crate::parse::parse_query;
 use crate::resolve::{Resolver, Result, measure_expression};
 use crate::routines::bindings::{Inputs, ignore_source_error};
 use crate::routines::{Language, RoutineDefinition, StoredRoutine};
 use crate::schema::Namespace;
-use crate::tree::{Expression, ExpressionKind, QueryBody, Select};
+use crate::tree::{Expression, ExpressionKind};
 
 const MAX_BODY_SIZE: usize = 2048;
 /// For calls in the body of an inlined function. It also ends a recursion.
@@ -89,6 +87,7 @@ impl Resolver<'_> {
             slot.is_none()
         });
         self.charge_work(measure_expression(&body))?;
+        self.nested.has_inlined_call = true;
         Ok(Some(finish_body(
             body,
             null_tests,
@@ -113,9 +112,6 @@ impl Resolver<'_> {
         &self,
         definition: &RoutineDefinition,
     ) -> Result<Option<(Expression, Vec<usize>)>> {
-        let [source] = Vec::from_iter(split_statements(&definition.body))[..] else {
-            return Ok(None);
-        };
         let inputs = Inputs::new(definition, self.schema)?;
         let schema = match definition.has_standard_body {
             true => self
@@ -124,51 +120,19 @@ impl Resolver<'_> {
                 .with_search_path(&definition.creation_path),
             false => self.schema,
         };
-        let mut resolver = Resolver::new(schema, None, source.len());
+        let mut resolver = Resolver::new(schema, None, definition.body.len());
         resolver.binds_object_names = definition.has_standard_body;
         resolver.nested.variables = Some(&inputs);
         (resolver.optimizations, resolver.inlining_depth) =
             (self.optimizations, self.inlining_depth + 1);
-        let query = resolver.resolve_result_query(&*parse_query(source)?)?;
-        let has_clause = !query.common_tables.is_empty()
-            || !query.order.is_empty()
-            || query.limit.is_some()
-            || query.offset.is_some();
-        let QueryBody::Select(select) = query.body else {
+        let Some(body) = resolver.resolve_sole_expression(definition)? else {
             return Ok(None);
         };
-        let Select {
-            mut outputs,
-            from: None,
-            filter: None,
-            group_keys: None,
-            ..
-        } = *select
-        else {
-            return Ok(None);
-        };
-        if has_clause || outputs.len() != 1 {
-            return Ok(None);
-        }
-        let body = resolver.cast_expression(
-            outputs.remove(0),
-            definition.result.get_type(),
-            CastContext::Assignment,
-        )?;
-        let is_self_contained = resolver.sources.is_empty()
-            && resolver.refusal.is_none()
-            && resolver.advisory_call.is_none()
-            && resolver.clock_literal.is_none()
-            && !(resolver.has_local_time_literal
-                || resolver.nested.has_call
-                || resolver.has_domain_array)
+        let is_self_contained = resolver.refusal.is_none()
+            && !resolver.nested.has_call
+            && !resolver.has_domain_array
             && !resolver.have_ascii_collation(std::slice::from_ref(&body))
-            && !body.contains(|it| {
-                matches!(
-                    it.kind,
-                    ExpressionKind::Subquery(_) | ExpressionKind::Aggregate(_)
-                ) || !is_plain_type(it.data_type) && it.kind != ExpressionKind::Row
-            })
+            && !body.contains(|it| !is_plain_type(it.data_type) && it.kind != ExpressionKind::Row)
             && body.get_volatility() <= definition.volatility.min(Volatility::Stable);
         let slots = resolver.nested.variable_uses.iter().map(|it| it.slot);
         Ok(is_self_contained.then(|| (body, slots.collect())))

@@ -2,6 +2,7 @@
 
 use tenure_sql_core::builtins::{Volatility, is_infallible_text};
 use tenure_sql_core::types::Type;
+use tenure_sql_core::value::Value;
 
 use super::filter_pushdown::list_source_ids;
 use super::rewrites::Rewriter;
@@ -10,6 +11,8 @@ use crate::tree::{
     ColumnReference, CommonTable, Expression, ExpressionKind, FromItem, Origin, Query, QueryBody,
     ROWID_INDEX, Select, SourceId,
 };
+
+pub(super) const EXISTENCE_TEST: &[&str] = &["(EXISTS ", ")"];
 
 impl Rewriter<'_, '_> {
     pub fn is_table(&self, source: SourceId) -> bool {
@@ -120,6 +123,10 @@ impl Rewriter<'_, '_> {
     pub fn record_common_table(&mut self, table: &CommonTable) {
         let indexes = self.list_infallible_outputs(&table.query);
         (self.infallible_table_columns).insert(table.name.clone(), indexes);
+        if table.is_materialized != Some(true) && self.is_infallible_query(&table.query) {
+            self.simple_tables
+                .insert(table.name.clone(), table.query.clone());
+        }
     }
 
     pub fn record_derived_columns(&mut self, from: &FromItem) {
@@ -234,4 +241,33 @@ pub(super) fn create_subquery(
         ..Select::default()
     };
     Expression::from_query(Query::from_select(select, columns))
+}
+
+/// Returns a conjunct that SQLite's planner keeps only if that is cheaper. The context must imply `condition`.
+pub(super) fn create_optional_condition(condition: Expression) -> Expression {
+    create_choice(
+        Expression::from_constant(true.into(), Type::Bool),
+        condition,
+    )
+}
+
+pub(super) fn create_existence_test(from: FromItem, conjuncts: Vec<Expression>) -> Expression {
+    let output = Expression::from_constant(Value::Integer(1), Type::Int4);
+    Expression::from_syntax(
+        EXISTENCE_TEST,
+        [create_subquery(vec![output], from, conjuncts)],
+        Type::Bool,
+    )
+}
+
+/// Replaces `part` with one of the columns `outputs` if it is a column of `source`. Returns true, for [`Expression::rewrite`].
+pub(super) fn replace_source(
+    part: &mut Expression,
+    source: SourceId,
+    outputs: &[Expression],
+) -> bool {
+    if let Some(column) = part.as_column().filter(|it| it.source == source) {
+        part.kind = outputs[column.index].kind.clone();
+    }
+    true
 }

@@ -25,6 +25,8 @@ pub(super) struct Rewriter<'r, 'a> {
     pub infallible_columns: HashSet<ColumnReference>,
     /// The indexes of such columns in each common table.
     pub infallible_table_columns: HashMap<String, Vec<usize>>,
+    /// The common tables that only filter and join tables, as they were written.
+    pub simple_tables: HashMap<String, Query>,
 }
 
 impl Resolver<'_> {
@@ -55,12 +57,13 @@ impl Resolver<'_> {
             remaining_work: WORK_LIMIT,
             infallible_columns: HashSet::new(),
             infallible_table_columns: HashMap::new(),
+            simple_tables: HashMap::new(),
         };
         rewriter.rewrite_statement(statement);
         self.optimizations
     }
 
-    /// Returns whether `statement` only filters one table by immutable conditions. No optimization can help it.
+    /// Returns whether `statement` only filters one table by immutable conditions without `OR`. No optimization can help it.
     fn has_only_one_plan(&self, statement: &Statement) -> bool {
         let is_view = |kind: &RelationKind| matches!(kind, RelationKind::View { .. });
         let filter = match statement {
@@ -77,9 +80,10 @@ impl Resolver<'_> {
         };
         self.sources.len() <= 1
             && !self.sources.iter().any(|it| is_view(&it.relation.kind))
-            && filter
-                .iter()
-                .all(|it| it.get_volatility() == Volatility::Immutable)
+            && filter.iter().all(|it| {
+                it.get_volatility() == Volatility::Immutable
+                    && !it.contains(|it| it.kind == ExpressionKind::Or)
+            })
     }
 }
 
@@ -119,9 +123,11 @@ impl Rewriter<'_, '_> {
                     Action::Update { from, filter, .. } => {
                         from.iter().for_each(|it| self.record_derived_columns(it));
                         self.add_implied_conditions(filter);
-                        self.offer_semi_joins(filter);
+                        filter.iter_mut().for_each(|it| self.offer_semi_joins(it));
                     }
-                    Action::Delete { filter } => self.offer_semi_joins(filter),
+                    Action::Delete { filter } => {
+                        filter.iter_mut().for_each(|it| self.offer_semi_joins(it))
+                    }
                 }
             }
         }
@@ -141,6 +147,7 @@ impl Rewriter<'_, '_> {
     fn rewrite_root(&mut self, query: &mut Query) {
         self.group_first_rows(query);
         query.rewrite_table_queries(&mut |it| self.rewrite_query(it));
+        self.group_first_rows_of_inputs(query);
     }
 
     /// Leaves the queries inside `query` to the caller.
@@ -149,19 +156,36 @@ impl Rewriter<'_, '_> {
             self.group_first_rows(query);
         }
         (query.common_tables.iter()).for_each(|it| self.record_common_table(it));
-        let QueryBody::Select(select) = &mut query.body else {
-            return;
-        };
-        if let Some(from) = &mut select.from {
-            self.record_derived_columns(from);
-            self.add_implied_join_conditions(from);
+        if let QueryBody::Select(select) = &query.body {
+            select
+                .from
+                .iter()
+                .for_each(|it| self.record_derived_columns(it));
         }
-        self.add_implied_conditions(&mut select.filter);
+        self.simplify_outer_joins(query);
+        if let QueryBody::Select(select) = &mut query.body {
+            select
+                .from
+                .iter_mut()
+                .for_each(|it| self.add_implied_join_conditions(it));
+            self.add_implied_conditions(&mut select.filter);
+            self.restrict_member_keys(select);
+        }
         self.restrict_subquery_keys(query);
         self.restrict_view_keys(query);
         self.split_extremes(query);
         if let QueryBody::Select(select) = &mut query.body {
-            self.offer_semi_joins(&mut select.filter);
+            select
+                .from
+                .iter_mut()
+                .for_each(|it| _ = self.offer_semi_joins_in(it));
+            select
+                .filter
+                .iter_mut()
+                .for_each(|it| self.offer_semi_joins(it));
+            if select.group_keys.is_none() {
+                select.outputs.iter_mut().for_each(|it| self.offer_sets(it));
+            }
         }
     }
 }

@@ -14,12 +14,13 @@ use tenure_sql_core::value::Value;
 
 use super::filter_pushdown::reads_any_source;
 use super::first_rows::find_distinct_window;
-use super::properties::{
-    append_conjuncts, create_choice, create_subquery, has_aggregate, is_constant, list_read_sources,
+use super::key_conditions::{
+    Restriction, combines_rows, have_same_form, is_comparison_of, replace_operand,
 };
+use super::properties::{append_conjuncts, create_subquery, has_aggregate, list_read_sources};
 use super::rewrites::Rewriter;
 use crate::optimizations::Optimizations;
-use crate::resolve::membership::{MEMBERSHIP_TEST, create_membership_test};
+use crate::resolve::membership::MEMBERSHIP_TEST;
 use crate::schema::RelationKind;
 use crate::tree::{
     ColumnReference, Expression, ExpressionKind, FromItem, Join, JoinKind, Origin, Query,
@@ -80,17 +81,9 @@ impl<'q> JoinConditions<'q> {
     }
 }
 
-/// What a subquery gets, with [`KeyJoin::table_column`] or [`KeyJoin::subquery_column`] in the place of its key.
-enum Restriction {
-    Comparisons(Vec<Expression>),
-    Lateral,
-    Set(Expression),
-}
-
 impl Rewriter<'_, '_> {
     pub fn restrict_subquery_keys(&mut self, query: &mut Query) {
-        let is_join = matches!(&query.body, QueryBody::Select(it) if matches!(it.from, Some(FromItem::Join(_))));
-        if !is_join || !self.is_enabled(Optimizations::SUBQUERY_KEYS) {
+        if !self.is_enabled(Optimizations::SUBQUERY_KEYS) {
             return;
         }
         inline_grouped_tables(query);
@@ -108,6 +101,62 @@ impl Rewriter<'_, '_> {
         }
         for (join, restriction) in restrictions {
             self.apply_restriction(query, &join, restriction);
+        }
+    }
+
+    /// Treats a conjunct `t.k IN (subquery)` like a join.
+    pub fn restrict_member_keys(&mut self, select: &mut Select) -> Option<()> {
+        self.is_enabled(Optimizations::SUBQUERY_KEYS)
+            .then_some(())?;
+        let (conditions, mut restrictions) = (JoinConditions::new(select)?, Vec::new());
+        for conjunct in select.filter.as_ref()?.list_conjuncts() {
+            restrictions.push(self.choose_member_restriction(&conditions, conjunct));
+        }
+        let mut restrictions = restrictions.into_iter();
+        select.filter.as_mut()?.rewrite(&mut |conjunct| {
+            let is_conjunction = conjunct.kind == ExpressionKind::And;
+            if !is_conjunction
+                && let Some(restriction) = restrictions.next().flatten()
+                && let ExpressionKind::Subquery(query) = &mut conjunct.operands[1].kind
+            {
+                self.push_restriction(query, 0, &restriction);
+            }
+            is_conjunction
+        });
+        Some(())
+    }
+
+    fn choose_member_restriction(
+        &mut self,
+        conditions: &JoinConditions<'_>,
+        conjunct: &Expression,
+    ) -> Option<Restriction> {
+        let (ExpressionKind::Syntax(MEMBERSHIP_TEST), [row, rows]) =
+            (&conjunct.kind, &conjunct.operands[..])
+        else {
+            return None;
+        };
+        let (ExpressionKind::Subquery(query), [column, ..]) = (&rows.kind, &row.operands[..])
+        else {
+            return None;
+        };
+        let is_eligible = combines_rows(query)
+            && have_same_form(column.data_type, query.columns[0].data_type)
+            && column.as_column().is_some_and(|it| {
+                self.is_plain_column(it) && conditions.find_item(it.source).is_some()
+            });
+        is_eligible.then_some(())?;
+        let filters = self.list_table_filters(conditions, column)?;
+        match Vec::from_iter(
+            filters
+                .iter()
+                .filter(|it| is_comparison_of(it, column))
+                .cloned(),
+        ) {
+            comparisons if comparisons.is_empty() => {
+                self.create_key_set(conditions, column, filters)
+            }
+            comparisons => Some(Restriction::Comparisons(column.clone(), comparisons)),
         }
     }
 
@@ -136,7 +185,7 @@ impl Rewriter<'_, '_> {
             if is_sole && !column.is_legacy && column.origin.is_none() && column.collation.is_none()
             {
                 let key = self.resolver.create_reference(source, index);
-                let mut comparisons = self.list_table_filters(&conditions, &join)?;
+                let mut comparisons = self.list_table_filters(&conditions, &join.table_column)?;
                 comparisons.retain(|it| is_comparison_of(it, &join.table_column));
                 let comparisons = comparisons
                     .iter()
@@ -195,13 +244,13 @@ impl Rewriter<'_, '_> {
         joins
     }
 
-    /// Returns the infallible conditions that read only the table of `join`.
+    /// Returns the infallible conditions that read only the table of `column`.
     fn list_table_filters(
         &mut self,
         conditions: &JoinConditions<'_>,
-        join: &KeyJoin,
+        column: &Expression,
     ) -> Option<Vec<Expression>> {
-        let table = join.table_column.as_column()?.source;
+        let table = column.as_column()?.source;
         let mut filters = Vec::new();
         for filter in &conditions.filters {
             self.reserve_work(filter, 2).then_some(())?;
@@ -221,8 +270,7 @@ impl Rewriter<'_, '_> {
         conditions: &JoinConditions<'_>,
         join: &KeyJoin,
     ) -> Option<Restriction> {
-        let table = join.table_column.as_column()?.source;
-        let filters = self.list_table_filters(conditions, join)?;
+        let filters = self.list_table_filters(conditions, &join.table_column)?;
         let comparisons = Vec::from_iter(
             filters
                 .iter()
@@ -232,18 +280,27 @@ impl Rewriter<'_, '_> {
         let is_page = self.is_page_of_table(query, conditions, join);
         let is_range = |it: &Expression| matches!(it.kind, ExpressionKind::Comparison(operator, _) if operator != "=");
         if comparisons.iter().any(|it| !is_page || !is_range(it)) {
-            return Some(Restriction::Comparisons(comparisons));
+            return Some(Restriction::Comparisons(
+                join.table_column.clone(),
+                comparisons,
+            ));
         } else if is_page {
-            return Some(Restriction::Lateral);
+            let ColumnReference { source, index } = join.subquery_column;
+            let column = self.resolver.create_reference(source, index);
+            return Some(Restriction::Lateral(column, join.equality.clone()));
         }
-        let item = conditions
-            .find_item(table)
-            .filter(|it| self.has_only_tables(it) && !filters.is_empty())?;
-        Some(Restriction::Set(create_subquery(
-            vec![join.table_column.clone()],
-            item.clone(),
-            filters,
-        )))
+        self.create_key_set(conditions, &join.table_column, filters)
+    }
+
+    fn create_key_set(
+        &self,
+        conditions: &JoinConditions<'_>,
+        column: &Expression,
+        filters: Vec<Expression>,
+    ) -> Option<Restriction> {
+        let item = conditions.find_item(column.as_column()?.source)?;
+        (self.has_only_tables(item) && !filters.is_empty())
+            .then(|| Restriction::Set(create_subquery(vec![column.clone()], item.clone(), filters)))
     }
 
     /// Returns whether `query` needs the one row of the subquery for only a few keys, which an index of the table yields.
@@ -296,96 +353,11 @@ impl Rewriter<'_, '_> {
             return;
         };
         drop(items);
-        let subquery_column = self.resolver.create_reference(source, index);
-        let is_pushed = self.push_key_conditions(subquery, index, &|key| {
-            let has_index = key
-                .as_column()
-                .is_some_and(|it| self.has_index_after(it, |_| false));
-            match &restriction {
-                Restriction::Comparisons(conditions) => Vec::from_iter(
-                    conditions
-                        .iter()
-                        .map(|it| replace_operand(it, &join.table_column, key)),
-                ),
-                _ if !has_index => Vec::new(),
-                Restriction::Lateral => {
-                    vec![replace_operand(&join.equality, &subquery_column, key)]
-                }
-                Restriction::Set(set) => {
-                    let row = Expression::new(ExpressionKind::Row, vec![key.clone()], Type::Any);
-                    let always = Expression::from_constant(true.into(), Type::Bool);
-                    vec![create_choice(
-                        always,
-                        create_membership_test(row, set.clone()),
-                    )]
-                }
-            }
-        });
-        if is_pushed && matches!(restriction, Restriction::Lateral) {
+        if self.push_restriction(subquery, index, &restriction)
+            && matches!(restriction, Restriction::Lateral(..))
+        {
             self.group_first_rows(subquery);
             self.mark_lateral(query, source);
-        }
-    }
-
-    /// Adds the result of `create_conditions` to the filter of each query that reads the `index`th column of `query`
-    /// from a table. Returns whether it has added any.
-    fn push_key_conditions(
-        &self,
-        query: &mut Query,
-        index: usize,
-        create_conditions: &dyn Fn(&Expression) -> Vec<Expression>,
-    ) -> bool {
-        let (data_type, order) = (query.columns[index].data_type, &query.order);
-        let select = match &mut query.body {
-            _ if query.limit.is_some() || query.offset.is_some() => return false,
-            QueryBody::SetOperation("UNION" | "UNION ALL", operands) => {
-                let results = operands
-                    .each_mut()
-                    .map(|it| self.push_key_conditions(it, index, create_conditions));
-                return results.contains(&true);
-            }
-            QueryBody::Select(select) => select,
-            _ => return false,
-        };
-        let key = select.outputs[index].clone();
-        let mut is_in_all_partitions = true;
-        for output in select.outputs.iter().chain(order.iter().map(|it| &it.key)) {
-            output.visit(&mut |part| {
-                if let ExpressionKind::Aggregate(call) = &part.kind {
-                    is_in_all_partitions &=
-                        call.window.iter().all(|it| it.partition.contains(&key));
-                }
-                true
-            });
-        }
-        let is_group_key = select.group_keys.iter().all(|it| it.contains(&key));
-        let Some(column) = key
-            .as_column()
-            .filter(|_| is_in_all_partitions && is_group_key)
-        else {
-            return false;
-        };
-        let source = &self.resolver.sources[column.source];
-        let column_type = self
-            .resolver
-            .create_reference(column.source, column.index)
-            .data_type;
-        let mut items = select.from.iter_mut().flat_map(FromItem::list_sources_mut);
-        let origin = items.find(|it| it.0 == column.source).map(|it| it.1);
-        drop(items);
-        match origin {
-            _ if !have_same_form(column_type, data_type) => false,
-            Some(Origin::Relation { .. }) if self.is_plain_column(column) => {
-                let conditions = create_conditions(&key);
-                let is_pushed = !conditions.is_empty();
-                append_conjuncts(&mut select.filter, conditions);
-                is_pushed
-            }
-            // An outer join would replace a removed row with NULLs.
-            Some(Origin::Subquery(input)) if !source.is_lateral && !source.is_nullable => {
-                self.push_key_conditions(input, column.index, create_conditions)
-            }
-            _ => false,
         }
     }
 
@@ -428,21 +400,6 @@ fn find_join(select: &mut Select, source: SourceId) -> Option<&mut Join> {
     None
 }
 
-/// Returns whether SQLite cannot merge `query` into its reader.
-fn combines_rows(query: &Query) -> bool {
-    match &query.body {
-        QueryBody::Select(select) => {
-            select.is_distinct
-                || select.group_keys.is_some()
-                || select.outputs.iter().any(has_aggregate)
-                || (select.from.iter().flat_map(FromItem::list_sources))
-                    .any(|(_, origin)| matches!(origin, Origin::Subquery(it) if combines_rows(it)))
-        }
-        QueryBody::SetOperation(..) => true,
-        QueryBody::Values(_) => false,
-    }
-}
-
 /// The rows of a lateral subquery pass through one JSON value, so it must have only one for a key.
 fn can_be_lateral(query: &Query) -> bool {
     let key_count = match (&query.body, find_distinct_window(query)) {
@@ -458,47 +415,7 @@ fn can_be_lateral(query: &Query) -> bool {
         })
 }
 
-/// Returns whether a comparison means the same for an operand of either type.
-fn have_same_form(left: Type, right: Type) -> bool {
-    left.without_modifier() == right.without_modifier()
-        || left.is_integer() && right.is_integer()
-        || [left, right]
-            .iter()
-            .all(|it| matches!(it, Type::Text | Type::Varchar(_)))
-}
-
-/// Returns whether `condition` compares `column` with constants, and so has one result for all values that equal it.
-fn is_comparison_of(condition: &Expression, column: &Expression) -> bool {
-    let is_column =
-        |it: &Expression| it == column && have_same_form(it.data_type, column.data_type);
-    match (&condition.kind, &condition.operands[..]) {
-        (ExpressionKind::Comparison("=" | "<" | "<=" | ">" | ">=", _), [left, right]) => {
-            is_column(left) && is_constant(right) || is_column(right) && is_constant(left)
-        }
-        (ExpressionKind::InList, [subject, values @ ..]) => {
-            is_column(subject) && values.iter().all(is_constant)
-        }
-        (ExpressionKind::Syntax(MEMBERSHIP_TEST), [row, values]) => {
-            matches!(&row.operands[..], [subject] if is_column(subject)) && is_constant(values)
-        }
-        _ => false,
-    }
-}
-
-/// Returns a copy of `condition` that has `key` in the place of `operand`.
-fn replace_operand(condition: &Expression, operand: &Expression, key: &Expression) -> Expression {
-    let mut copy = condition.clone();
-    copy.rewrite(&mut |part| {
-        let is_operand = part == operand;
-        if is_operand {
-            *part = key.clone();
-        }
-        !is_operand
-    });
-    copy
-}
-
-/// Replaces each common table of `query` that combines rows, and whose only reader is its join, with a subquery.
+/// Replaces each common table of `query` that combines rows, and whose only reader is its own `FROM` clause, with a subquery.
 fn inline_grouped_tables(query: &mut Query) {
     for index in (0..query.common_tables.len().min(16)).rev() {
         let table = &query.common_tables[index];

@@ -23,6 +23,7 @@ pub(crate) struct NestedState<'a> {
     pub output_slots: Vec<Option<usize>>,
     pub has_call: bool,
     pub has_volatile_call: bool,
+    pub has_inlined_call: bool,
     /// The statement is one of several that a `WITH` clause has become.
     pub has_steps: bool,
     /// Reads the rows of each earlier step.

@@ -85,6 +85,8 @@ pub struct Translation {
     pub advisory_call: Option<AdvisoryCall>,
     /// Present if the statement calls a stored routine or has a write inside `WITH`.
     pub nested_use: Option<Box<NestedUse>>,
+    /// The body of a stored function is a part of the statement.
+    pub has_inlined_call: bool,
     /// Present if a cursor can make the query's calls at each fetch.
     pub fetched_calls: Option<Box<FetchedCalls>>,
     pub call_timing: CallTiming,
@@ -474,6 +476,7 @@ pub(crate) fn translate_single_statement(
         has_conflict_clause: written_table.is_some() && sql.contains(" ON CONFLICT"),
         statements: vec![sql],
         nested_use,
+        has_inlined_call: resolver.nested.has_inlined_call,
         fetched_calls: fetched_calls.map(Box::new),
         call_timing,
         written_table,

@@ -190,7 +190,8 @@ impl Generator {
 
     fn create_subquery_test(&mut self, outer_aliases: &[String], depth: usize) -> String {
         let table_count = self.choose(&[1, 1, 1, 2]);
-        let (from, aliases) = self.create_from(table_count, 0);
+        let relation_depth = self.choose(&[0, 0, 1]);
+        let (from, aliases) = self.create_from(table_count, relation_depth);
         let (outer, inner) = (self.choose(outer_aliases), self.choose(&aliases));
         let mut terms = self.create_conditions(&aliases, depth - 1);
         let negation = self.choose(&["", "", "NOT "]);
@@ -200,10 +201,20 @@ impl Generator {
         match self.random.random_range(0..12) {
             0 => terms.push(format!("{inner}.b <> {outer}.b")),
             1 => terms.push(self.create_restriction(&outer)),
+            4 => terms.push(format!("{inner}.b * 2 > 3")),
+            5 => terms.extend(pairs.iter().map(|it| format!("{} IS NOT NULL", it[1]))),
             2 | 3 => terms.push(self.create_equality(&outer, &inner)),
             _ => {}
         }
-        if self.roll(50) {
+        if self.roll(15) {
+            let (query, key) = self.create_subquery(1);
+            let column = if key == "id" { "a" } else { key };
+            let rows = self.choose(&[
+                format!("SELECT {inner}.{key} FROM {from} GROUP BY 1 HAVING count(*) > 1"),
+                format!("SELECT {key} FROM ({query}) s"),
+            ]);
+            return format!("{outer}.{column} {negation}IN ({rows})");
+        } else if self.roll(50) {
             let [fields, outputs] =
                 [0, 1].map(|side| Vec::from_iter(pairs.iter().map(|it| &*it[side])).join(", "));
             let distinct = self.choose(&["", "", "DISTINCT "]);
@@ -265,7 +276,19 @@ impl Generator {
         let plain_list = render_list(&|_, value| value);
         let total_order =
             self.create_order(&Vec::from_iter(COLUMNS.map(|it| format!("{alias}.{it}"))));
-        let query = match self.random.random_range(0..10) {
+        let query = match self.random.random_range(0..16) {
+            10 | 11 => format!("SELECT {plain_list} {source}"),
+            12.. => {
+                let list = render_list(&|column, value| match column {
+                    "a" | "b" => format!("coalesce({value}, 1)"),
+                    _ => value,
+                });
+                let (list, other) = (self.choose(&[list, plain_list]), self.create_alias());
+                let [left, right] = [self.choose_table(), self.choose_table()];
+                format!(
+                    "SELECT {list} FROM {left} {alias} JOIN {right} {other} ON {other}.id = {alias}.a"
+                )
+            }
             0 | 1 => {
                 let order = self.create_order(&Vec::from_iter(
                     keys.iter().map(|it| format!("{alias}.{it}")),
@@ -357,7 +380,33 @@ impl Generator {
             let restricted = self.choose(&[&alias, &other]);
             terms.extend(self.roll(25).then(|| self.create_restriction(restricted)));
             terms.extend(self.roll(10).then(|| self.create_equality(&other, &alias)));
-            from += &format!(" {kind}JOIN {relation} {alias} ON {}", terms.join(" AND "));
+            terms.extend(
+                (depth > 0 && kind != "FULL " && self.roll(10))
+                    .then(|| self.create_subquery_test(&[other.clone(), alias.clone()], 1)),
+            );
+            let (mut item, mut nested_aliases) =
+                (format!("{relation} {alias}"), vec![alias.clone()]);
+            while depth > 0 && key.is_none() && aliases.len() < 3 && self.roll(30) {
+                let (nested, linked, table) = (
+                    self.create_alias(),
+                    self.choose(&nested_aliases),
+                    self.choose_table(),
+                );
+                let nested_kind = self.choose(&["", "", "LEFT "]);
+                let condition = match self.random.random_range(0..5) {
+                    0 => format!("{nested}.id = coalesce({linked}.a, 1)"),
+                    1 => format!(
+                        "{nested}.id = {linked}.a AND {}",
+                        self.create_restriction(&nested)
+                    ),
+                    _ => format!("{nested}.id = {linked}.{}", self.choose(&["id", "a", "b"])),
+                };
+                item = format!("({item} {nested_kind}JOIN {table} {nested} ON {condition})");
+                terms.extend(self.roll(15).then(|| self.create_restriction(&nested)));
+                nested_aliases.push(nested.clone());
+                aliases.push(nested);
+            }
+            from += &format!(" {kind}JOIN {item} ON {}", terms.join(" AND "));
             aliases.push(alias);
         }
         (from, aliases)
@@ -408,6 +457,15 @@ impl Generator {
     /// A change must be rolled back.
     pub fn create_statement(&mut self) -> Statement {
         self.alias_count = 0;
+        let mut statement = self.create_statement_body();
+        if !self.common_tables.is_empty() {
+            let definitions = std::mem::take(&mut self.common_tables).join(", ");
+            statement.sql = format!("WITH {definitions} {}", statement.sql);
+        }
+        statement
+    }
+
+    fn create_statement_body(&mut self) -> Statement {
         if self.roll(8) {
             return Statement {
                 sql: self.create_change(),
@@ -464,7 +522,11 @@ impl Generator {
                 let condition = self.create_equality(first, &inner);
                 let value =
                     format!("(SELECT sum({inner}.b) FROM {table} {inner} WHERE {condition})");
-                (format!("SELECT {value_list}, {value} {source}"), Vec::new())
+                let test = self.create_subquery_test(&aliases, 1);
+                (
+                    format!("SELECT {value_list}, {value}, {test} {source}"),
+                    Vec::new(),
+                )
             }
             _ => {
                 let key = format!("{first}.{}", self.choose(&["id", "id", "a", "d"]));
@@ -478,12 +540,6 @@ impl Generator {
         if is_ordered {
             let limit = self.choose(&["", " LIMIT 1", " LIMIT 4", " LIMIT 9 OFFSET 2"]);
             sql += &format!(" ORDER BY {}{limit}", self.create_order(&order));
-        }
-        if !self.common_tables.is_empty() {
-            sql = format!(
-                "WITH {} {sql}",
-                std::mem::take(&mut self.common_tables).join(", ")
-            );
         }
         Statement { sql, is_ordered }
     }

@@ -10,7 +10,7 @@ use tenure_sql::Optimizations;
 use self::generator::{Generator, Statement};
 use crate::database::Database;
 
-const SWITCHES: [Optimizations; 12] = [
+const SWITCHES: [Optimizations; 15] = [
     Optimizations::HASHED_GROUPS,
     Optimizations::LIMITED_PLANS,
     Optimizations::EXPRESSION_KEYS,
@@ -21,12 +21,24 @@ const SWITCHES: [Optimizations; 12] = [
     Optimizations::SUBQUERY_KEYS,
     Optimizations::FIRST_ROWS,
     Optimizations::EXTREMES,
+    Optimizations::LOOKUP_COSTS,
+    Optimizations::OUTER_JOINS,
+    Optimizations::COLLATED_DISJUNCTIONS,
     Optimizations::SELECTED_PERCENTILES,
     Optimizations::STABLE_CONSTANTS,
 ];
 const STATEMENTS_PER_SEED: usize = 120;
 
 impl Database {
+    /// Without the engine, which takes the samples, only SQLite's own `ANALYZE` gives the planner statistics.
+    fn with_statistics(schema: &str) -> Self {
+        let database = Self::new(schema);
+        if schema.contains("ANALYZE") {
+            database.connection.execute_batch("ANALYZE").unwrap();
+        }
+        database
+    }
+
     /// It has no interpreter for the calls that are not inlined.
     fn set_optimizations(&self, optimizations: Optimizations) {
         self.optimizations
@@ -93,14 +105,13 @@ fn generated_statements_have_the_same_results_with_each_optimization() {
             let texts = Vec::from_iter(statements.iter().map(|it| (&it.sql, it.is_ordered)));
             writeln!(script, "{}", serde_json::json!([seed, schema, texts])).unwrap();
         }
-        let database = Database::new(&schema);
+        let database = Database::with_statistics(&schema);
         for statement in statements {
             let expected = list_rows(&database, &statement, Optimizations::NONE);
-            let plain_program =
-                describe_program(&database, &statement.sql, Optimizations::LOOKUP_COSTS);
+            let plain_program = describe_program(&database, &statement.sql, Optimizations::NONE);
             let mut sets = vec![Optimizations::ALL, Optimizations::ALL | forced];
             for (switch, use_count) in SWITCHES.into_iter().zip(&mut use_counts) {
-                let set = switch | forced | Optimizations::LOOKUP_COSTS;
+                let set = switch | forced;
                 if describe_program(&database, &statement.sql, set) != plain_program {
                     *use_count += 1;
                     sets.push(set);

@@ -6,11 +6,12 @@ use tenure_sql::Optimizations;
 use crate::database::Database;
 
 const SCHEMA: &str = "
-    CREATE TABLE author (id int PRIMARY KEY, name text NOT NULL, region int NOT NULL, code text);
+    CREATE TABLE author (id int PRIMARY KEY, name text NOT NULL, region int NOT NULL, code text, rate numeric);
     CREATE TABLE post (id int PRIMARY KEY, author_id int NOT NULL, topic int NOT NULL, at int NOT NULL, signature text, score int);
-    INSERT INTO author SELECT n, 'Name' || n, n % 3, n::text FROM generate_series(1, 1000) n;
+    INSERT INTO author SELECT n, 'Name' || n, n % 3, n::text, n / 2.0 FROM generate_series(1, 1000) n;
     INSERT INTO post SELECT n, 1 + n * 7 % 1000, n % 2500, n, 'name' || n % 1500, n % 9 FROM generate_series(1, 10000) n;
     CREATE UNIQUE INDEX ON author (name); CREATE INDEX ON author (region);
+    CREATE INDEX ON author (rate); CREATE INDEX ON author (lower(code));
     CREATE INDEX ON post (author_id, at); CREATE INDEX ON post (topic); CREATE INDEX ON post (at);
     CREATE FUNCTION is_by(author_id int, id int) RETURNS boolean LANGUAGE sql STRICT AS 'SELECT author_id = id';
     CREATE VIEW totals AS SELECT author_id, sum(score) AS total FROM post GROUP BY 1; ANALYZE";
@@ -33,7 +34,7 @@ fn count_instructions(database: &Database, sql: &str) -> i32 {
 fn each_optimization_bounds_the_work_of_its_queries() {
     const FEW_ROWS: i32 = 3000;
     const ALL_ROWS: i32 = 600_000;
-    let database = Database::new(SCHEMA);
+    let database = Database::with_statistics(SCHEMA);
     #[rustfmt::skip]
     let cases = [
         (Optimizations::SEMI_JOINS, FEW_ROWS, "SELECT * FROM author a WHERE EXISTS (SELECT 1 FROM post WHERE author_id = a.id AND topic = 7)"),
@@ -53,6 +54,16 @@ fn each_optimization_bounds_the_work_of_its_queries() {
         (Optimizations::SUBQUERY_KEYS, FEW_ROWS, &format!("SELECT * FROM author a LEFT JOIN ({TOTALS}) s ON s.author_id = a.id ORDER BY name LIMIT 5")),
         (Optimizations::SUBQUERY_KEYS, FEW_ROWS, "SELECT * FROM author a LEFT JOIN (SELECT DISTINCT ON (author_id) * FROM post ORDER BY author_id, at DESC) s ON s.author_id = a.id ORDER BY a.id LIMIT 3"),
         (Optimizations::SUBQUERY_KEYS, FEW_ROWS, "SELECT * FROM author a LEFT JOIN totals s ON s.author_id = a.id WHERE a.id IN (5, 6)"),
+        (Optimizations::SUBQUERY_KEYS, FEW_ROWS, "SELECT * FROM author WHERE id = 5 AND id IN (SELECT author_id FROM post GROUP BY 1 HAVING count(*) > 2)"),
+        (Optimizations::SEMI_JOINS, FEW_ROWS, "SELECT * FROM author a WHERE EXISTS (SELECT 1 FROM post WHERE author_id = a.id AND topic = 7 AND score * 2 <> region)"),
+        (Optimizations::SEMI_JOINS, FEW_ROWS, "WITH p AS (SELECT * FROM post WHERE topic = 7) SELECT * FROM author a WHERE EXISTS (SELECT 1 FROM p WHERE author_id = a.id)"),
+        (Optimizations::SEMI_JOINS, FEW_ROWS, "SELECT * FROM post p WHERE EXISTS (SELECT 1 FROM author a WHERE a.id = p.author_id AND EXISTS (SELECT 1 FROM post WHERE author_id = a.id AND at = 7))"),
+        (Optimizations::OUTER_JOINS, FEW_ROWS, "SELECT * FROM post RIGHT JOIN author a ON a.id = author_id WHERE a.id = 5"),
+        (Optimizations::OUTER_JOINS, FEW_ROWS, "SELECT * FROM author a LEFT JOIN (post p JOIN post q ON q.topic = p.topic) ON p.author_id = a.id WHERE name = 'Name5'"),
+        (Optimizations::OUTER_JOINS, FEW_ROWS, "SELECT * FROM author a LEFT JOIN (SELECT p.author_id, q.id FROM post q JOIN post p ON q.topic = p.topic) s ON s.author_id = a.id ORDER BY a.id LIMIT 3"),
+        (Optimizations::EXPRESSION_KEYS, FEW_ROWS, "SELECT * FROM post JOIN author ON lower(code) = signature WHERE at < 5"),
+        (Optimizations::LOOKUP_COSTS, ALL_ROWS, "SELECT * FROM author a LEFT JOIN author b ON b.code = a.code AND b.region = 1"),
+        (Optimizations::COLLATED_DISJUNCTIONS, FEW_ROWS, "SELECT * FROM author WHERE name = 'Name5' OR rate = 7.5"),
         (Optimizations::LIMITED_PLANS, FEW_ROWS, "SELECT * FROM post p JOIN author a ON a.id = author_id WHERE region = 1 ORDER BY at DESC LIMIT 5"),
         (Optimizations::FIRST_ROWS, FEW_ROWS, "SELECT DISTINCT ON (author_id) * FROM post ORDER BY author_id, at DESC LIMIT 5"),
         (Optimizations::EXTREMES, FEW_ROWS, "SELECT max(at) - min(at), max(id) FROM post"),
@@ -75,7 +86,7 @@ fn each_optimization_bounds_the_work_of_its_queries() {
 
 #[test]
 fn no_rewrite_evaluates_an_expression_for_a_row_that_a_condition_has_rejected() {
-    let database = Database::new(
+    let database = Database::with_statistics(
         "CREATE TABLE owner (id int PRIMARY KEY, size int NOT NULL); INSERT INTO owner SELECT n, n FROM generate_series(1, 300) n;
          CREATE TABLE setting (owner_id int NOT NULL, value text NOT NULL); CREATE INDEX ON setting (owner_id);
          INSERT INTO setting SELECT n, CASE WHEN n <= 300 THEN n::text ELSE 'none' END FROM generate_series(1, 600) n; ANALYZE",
@@ -116,7 +127,7 @@ fn no_rewrite_evaluates_an_expression_for_a_row_that_a_condition_has_rejected() 
 
 #[test]
 fn a_statement_with_a_volatile_call_or_a_locking_clause_keeps_its_text() {
-    let database = Database::new(SCHEMA);
+    let database = Database::with_statistics(SCHEMA);
     let query = "SELECT id FROM author a WHERE EXISTS (SELECT 1 FROM post WHERE author_id = a.id)";
     for (suffix, is_rewritten) in [
         ("", true),
@@ -136,7 +147,7 @@ fn a_statement_with_a_volatile_call_or_a_locking_clause_keeps_its_text() {
 
 #[test]
 fn large_statements_compile_and_their_text_grows_in_proportion() {
-    let database = Database::new(SCHEMA);
+    let database = Database::with_statistics(SCHEMA);
     let joins = String::from_iter(
         (1..60).map(|it| format!(" JOIN author a{it} ON lower(a{it}.code) = a{}.name", it - 1)),
     );
@@ -167,4 +178,18 @@ fn large_statements_compile_and_their_text_grows_in_proportion() {
         );
         database.connection.prepare(&text).unwrap();
     }
+}
+
+/// A deferred seek overwrites the B-tree pointer of an ephemeral table, which a second opening of it then follows.
+#[test]
+fn a_full_join_defers_no_seek_in_a_subquery() {
+    let database = Database::with_statistics(SCHEMA);
+    let sql = "SELECT sum(n) FROM author a FULL JOIN (SELECT at, count(*) AS n FROM post GROUP BY at) p ON p.at = a.id";
+    let opcodes = super::describe_program(&database, sql, Optimizations::ALL);
+    let has_opcode = |name: &str| opcodes.iter().any(|it| it == name);
+    assert!(
+        has_opcode("OpenAutoindex") && !has_opcode("DeferredSeek"),
+        "{opcodes:?}"
+    );
+    assert_eq!(database.run_script(sql).unwrap().rows, "10000");
 }
