@@ -115,6 +115,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Ordered scans on nullable columns](decisions/sql/sql-ordered-scans.md)
 - [The typed SQL pipeline](decisions/sql/sql-pipeline.md)
 - [PostgreSQL's values in SQLite's storage classes](decisions/sql/sql-values.md)
+- [Statistics, and plans for parameter values](decisions/sql/statistics.md)
 - [The catalog is computed from the schema, and only OIDs and comments are stored](decisions/sql/system-catalog.md)
 - [An enum is stored as its sort key, and a sequence as a counter](decisions/sql/user-types.md)
 

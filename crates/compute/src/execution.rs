@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use tenure_consensus::writer::{Execution, Timestamp, Writer};
 use tenure_engine::{Completion, Database, OutputSink, RequestHost, pin_in_place};
 use tenure_node::wait_at_failpoint;
-use tenure_protocol::statement::{Output, Request, SnapshotId};
+use tenure_protocol::statement::{Output, Request, SnapshotId, Step};
 use tenure_protocol::{Lsn, SessionId};
 use tokio::sync::Semaphore;
 
@@ -100,6 +100,7 @@ impl RequestHost for DirectHost {
     fn complete_requests(&self, completions: Vec<(SessionId, Completion)>) {
         self.writer.update(|machine, now| {
             for (session, completion) in completions {
+                self.engine.count_completion(&completion, false);
                 let has_transaction = completion.reply.state.transaction.is_some();
                 let execution = Execution {
                     session,
@@ -159,25 +160,31 @@ pub fn start_executions(
     let (writer, credits, engine) = (Rc::clone(writer), Rc::clone(credits), engine.clone());
     tokio::task::spawn_local(async move {
         let (completions, other_requests) = batch.wait_for_completions().await;
-        report_batched_completions(&writer, completions);
+        report_batched_completions(&writer, &engine, completions);
         start_batch(&writer, &credits, &engine, other_requests);
     });
 }
 
-fn report_batched_completions(writer: &WriterHandle, completions: Vec<(SessionId, Completion)>) {
+fn report_batched_completions(
+    writer: &WriterHandle,
+    engine: &Database,
+    completions: Vec<(SessionId, Completion)>,
+) {
     writer.update(|machine, now| {
         for (session, completion) in completions {
-            report_batched_completion(machine, session, completion, now);
+            report_batched_completion(machine, engine, session, completion, now);
         }
     });
 }
 
 fn report_batched_completion(
     machine: &mut Writer,
+    engine: &Database,
     session: SessionId,
     completion: Completion,
     now: Timestamp,
 ) {
+    engine.count_completion(&completion, false);
     let execution = Execution {
         session,
         gate_lsn: completion.gate_lsn,
@@ -206,7 +213,7 @@ fn start_batch(
     // The executor has usually finished by now, so the commits still leave with this turn's append.
     run_or_spawn(&Rc::clone(&writer), || async move {
         let outcome = queued_batch.await;
-        report_batched_completions(&writer, outcome.completions);
+        report_batched_completions(&writer, &engine, outcome.completions);
         start_local_batch(&writer, &credits, &engine, outcome.other_requests);
     });
 }
@@ -224,7 +231,7 @@ fn start_local_batch(
             let Some(completion) = completions.next().flatten() else {
                 return true;
             };
-            report_batched_completion(machine, session, completion, now);
+            report_batched_completion(machine, engine, session, completion, now);
             false
         })
     });
@@ -252,12 +259,14 @@ fn start_execution(
         credit: None,
     };
     run_or_spawn(writer, || async move {
+        let is_rollback = matches!(request.steps.last(), Some(Step::Rollback));
         let completion = if request.timeouts.statement_ms > 0 && request.state.transaction.is_some()
         {
             pin_in_place(|| sink.execute_with_reopen_reports(request)).await
         } else {
             engine.execute(session, request, &mut sink).await
         };
+        engine.count_completion(&completion, is_rollback);
         if sink.credit.is_some() {
             sink.credits.0.borrow_mut().remove(&session);
         }

@@ -7,7 +7,7 @@
 #define MAX_ESTIMATED_FIELD_COUNT 4
 #define MAX_ESTIMATED_LIST_LENGTH 16
 
-enum { QUESTION_AVERAGE, QUESTION_EQUAL, QUESTION_RANGE, QUESTION_LIMIT, QUESTION_CLUSTERING };
+enum { QUESTION_AVERAGE, QUESTION_EQUAL, QUESTION_RANGE, QUESTION_LIMIT, QUESTION_CLUSTERING, QUESTION_ASSUMPTION };
 enum { OPERAND_UNKNOWN, OPERAND_VALUE, OPERAND_PARAMETER, OPERAND_CALL };
 
 typedef struct EstimateField {
@@ -177,7 +177,9 @@ static void tenureLoadEstimates(Parse *pParse, Table *pTab){
   pTab->nRowLogEst = MAX(nRow, 10);
   pTab->tabFlags &= ~(TF_HasStat1|TF_HasStat4);
   pTab->tabFlags |= TF_Sampled | (nRow>=MIN_SCANNED_SIZE ? TF_HasStat1 : 0);
-  for(Index *pIdx=pTab->pIndex; pIdx; pIdx=pIdx->pNext) loadIndexEstimates(pParse, pIdx);
+  for(Index *pIdx=pTab->pIndex; pIdx; pIdx=pIdx->pNext){
+    if( !pIdx->bInverted ) loadIndexEstimates(pParse, pIdx);
+  }
 }
 
 static LogEst getScanPenalty(Table *pTab){
@@ -280,6 +282,19 @@ static LogEst complementShare(LogEst share){
   return nMillionth>=(1<<20) ? -50 : sqlite3LogEst((1<<20) - nMillionth) - 200;
 }
 
+/* Estimates `pColumn op pValue`, the opposite of an equality with equalShare. A LogEst is too coarse to subtract a large share. */
+static LogEst estimateOtherValues(Parse *pParse, Expr *pColumn, int op, Expr *pValue, LogEst equalShare){
+  LogEst aShare[2];
+  if( equalShare<-10 || op==TK_ISNOT ) return complementShare(equalShare);
+  for(int i=0; i<2; i++){
+    EstimateRequest request = createColumnRequest(pColumn->y.pTab, pColumn->iColumn, QUESTION_RANGE);
+    if( op==TK_NE ) setBound(&request, i ? TK_GT : TK_LT, pValue);
+    if( !convertToShare(pColumn->y.pTab, askEstimator(pParse, &request), &aShare[i]) ) return complementShare(equalShare);
+    if( op==TK_NOTNULL ) return aShare[0];
+  }
+  return MIN(sqlite3LogEstAdd(aShare[0], aShare[1]), 0);
+}
+
 static int estimateMembership(Parse *pParse, Expr *pExpr, LogEst *pShare){
   Expr *pColumn = findSampledColumn(pParse, pExpr->pLeft);
   LogEst share;
@@ -325,7 +340,7 @@ static int tenureEstimateCondition(Parse *pParse, Expr *pExpr, LogEst *pShare){
       return 1;
     case TK_EQ: case TK_IS: case TK_NE: case TK_ISNOT: case TK_ISNULL: case TK_NOTNULL:
       if( (pColumn = splitComparison(pParse, pExpr, &op, &pValue))==0 || !estimateEquality(pParse, pColumn, pValue, &left) ) return 0;
-      *pShare = op==TK_EQ || op==TK_IS || op==TK_ISNULL ? left : complementShare(left);
+      *pShare = op==TK_EQ || op==TK_IS || op==TK_ISNULL ? left : estimateOtherValues(pParse, pColumn, op, pValue, left);
       return 1;
     case TK_LT: case TK_LE: case TK_GT: case TK_GE:
       return estimateInequality(pParse, pExpr, 0, pShare);
@@ -338,6 +353,10 @@ static int tenureEstimateCondition(Parse *pParse, Expr *pExpr, LogEst *pShare){
     }
     case TK_IN:
       return estimateMembership(pParse, pExpr, pShare);
+    case TK_FUNCTION:
+      /* A guess, as for any other range. The translator adds the range of a pattern's prefix. */
+      *pShare = -20;
+      return sqlite3StrICmp(pExpr->u.zToken, "glob")==0 && findSampledColumn(pParse, pExpr->x.pList->a[1].pExpr)!=0;
     case TK_COLUMN:
       return (pColumn = findSampledColumn(pParse, pExpr))!=0 && estimateFlag(pParse, pColumn, pShare);
     default:

@@ -24,6 +24,7 @@
 //! - `sqlite` wraps the C interface. Only it uses `unsafe`.
 //! - `foreign_keys` orders the actions and checks of foreign keys.
 //! - `task` and `row_state` are what SQLite's callbacks can reach of a running request.
+//! - `explain` prints plans, and `counters` has what the statistics views count.
 //! - `statistics` samples tables, and estimates numbers of rows for SQLite's planner.
 //!
 //! Below them, [`tenure_pages`] is the file that SQLite sees, and [`tenure_runtime`] lets a call into SQLite wait.
@@ -31,10 +32,12 @@
 mod commit;
 mod config;
 mod connection;
+mod counters;
 mod cursor;
 mod database;
 mod ddl;
 mod execution;
+mod explain;
 mod foreign_keys;
 mod handoff;
 mod interface;

@@ -77,6 +77,26 @@ pub trait Environment {
         Vec::new()
     }
 
+    /// Returns the column `name` of `pg_stat_all_tables` for the stored table `table`, or that of `pg_stat_all_indexes` for
+    /// its `index`, which is empty for a rowid. A time is in Unix microseconds. `reltuples` and `page_count` are names too.
+    fn find_relation_statistic(
+        &self,
+        _table: &str,
+        _index: Option<&str>,
+        _name: &str,
+    ) -> Option<i64> {
+        None
+    }
+
+    /// Returns the rows of `tenure_statements()`, or else that of `tenure_database_counters()`.
+    fn list_counters(&self, _lists_statements: bool) -> Vec<crate::value::Row> {
+        Vec::new()
+    }
+
+    fn reset_counters(&self, _resets_statements: bool) -> Result<(), SqlError> {
+        Ok(())
+    }
+
     fn list_sessions(&self) -> Result<Vec<SessionActivity>, SqlError> {
         Ok(Vec::new())
     }

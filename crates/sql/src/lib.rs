@@ -52,5 +52,8 @@ pub use row_source::{
 pub use schema::stored_catalog::{OidHighWaterMark, TempOidCounter, TempRelation};
 pub use template::{Literals, Template};
 pub use tenure_sql_core::*;
-pub use translate::{ParameterSource, PlanEstimates, Translation, is_definition, translate};
+pub use translate::{
+    ExplainOptions, NormalizedStatement, ParameterSource, PlanEstimates, Translation,
+    is_definition, translate,
+};
 pub use violations::describe_violation;

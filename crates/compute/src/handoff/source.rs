@@ -55,6 +55,7 @@ pub struct EngineSource {
     temp_objects: TempExporter,
     sent_scan_result_count: usize,
     sent_statistics_generation: Option<u64>,
+    has_sent_counters: bool,
 }
 
 impl EngineSource {
@@ -76,6 +77,7 @@ impl EngineSource {
             is_round_complete: false,
             sent_scan_result_count: 0,
             sent_statistics_generation: None,
+            has_sent_counters: false,
         }
     }
 
@@ -215,6 +217,8 @@ impl FeedSource for EngineSource {
     }
 
     fn take_deferred_part(&mut self) -> Option<StatePart> {
-        self.pages.take_deferred_part(&self.engine)
+        let is_first = !std::mem::replace(&mut self.has_sent_counters, true);
+        let counters = is_first.then(|| self.engine.export_counters()).flatten();
+        (counters.map(StatePart::Counters)).or_else(|| self.pages.take_deferred_part(&self.engine))
     }
 }

@@ -121,6 +121,7 @@ impl FeedTarget for EngineTarget {
             StatePart::Transactions(part) => engine.install_transactions(&part)?,
             StatePart::ScanResults(results) => engine.install_scan_results(results),
             StatePart::Statistics(statistics) => engine.install_statistics(&statistics),
+            StatePart::Counters(counters) => engine.add_counters(&counters),
             StatePart::DeferredPages { lsn, pages } => {
                 metrics::counter!("tenure_compute_handoff_deferred_pages_total")
                     .increment(pages.len() as u64);

@@ -116,9 +116,12 @@ impl<T: FeedTarget> Follower<T> {
                 },
             ) => self.target.skip_records(lsn, page_count, &changed_pages)?,
             (Stage::Following, PredecessorMessage::Part(part))
-            | (Stage::Complete, PredecessorMessage::Part(part @ StatePart::DeferredPages { .. })) => {
-                self.install_part(part).await?
-            }
+            | (
+                Stage::Complete,
+                PredecessorMessage::Part(
+                    part @ (StatePart::DeferredPages { .. } | StatePart::Counters(_)),
+                ),
+            ) => self.install_part(part).await?,
             (Stage::Following, PredecessorMessage::Final { state, parts }) => {
                 self.apply_final_state(&state, parts).await?;
                 self.stage = Stage::Complete;

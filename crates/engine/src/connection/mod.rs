@@ -6,6 +6,7 @@
 
 mod change_counts;
 mod descriptor;
+mod explained_names;
 mod import_mode;
 mod migration_step;
 mod nested;
@@ -49,6 +50,7 @@ use self::temp::TempState;
 use self::templates::TemplateCache;
 use self::translation::translate_statement;
 use crate::sqlite::{Handle, TransactionState, check_pragma_change, format_pragma_changes};
+use crate::statistics::UnknownParameters;
 use crate::task::{Task, run_coroutine};
 
 /// These read the schema, so they wait for the first snapshot. SQLite's own cache is small, because
@@ -282,7 +284,7 @@ impl Connection {
                 connection,
                 translation.clone().into(),
                 Some(sql),
-                &|_| None,
+                (&UnknownParameters, &[]),
             )?);
             (connection.plans).insert(sql.as_bytes(), types, &SearchPath::DEFAULT, plan.clone());
             Ok(plan)

@@ -24,9 +24,12 @@ use tenure_transaction::TreeId;
 use super::variants::Variant;
 use super::{Connection, DispatchPlan, PlanDescriptor};
 use crate::sqlite::{
-    Effects, ProgramUse, SCHEMA_TREE, STATISTICS_PREFIX, Statement, TableUse, VIEW_AND_TRIGGER_TREE,
+    Effects, Explanation, ProgramUse, SCHEMA_TREE, STATISTICS_PREFIX, Statement, TableUse,
+    VIEW_AND_TRIGGER_TREE,
 };
-use crate::statistics::{EstimateSource, Estimator, Parameters, PlanBasis};
+use crate::statistics::{
+    EstimateSource, Estimator, Parameters, PlanBasis, SensitiveQuestion, UnknownParameters,
+};
 use crate::task::{Placement, with_current_task};
 
 /// A statement that is described without parameter types takes two entries.
@@ -88,7 +91,8 @@ impl Plan {
         translation: Rc<Translation>,
         sql: Option<&str>,
     ) -> Result<Self, SqlError> {
-        let plan = Self::compile_unchecked(connection, translation, sql, &|_| None)?;
+        let plan =
+            Self::compile_unchecked(connection, translation, sql, (&UnknownParameters, &[]))?;
         connection.check_not_importing(&plan)?;
         let schema = Schema::new(connection, &connection.relations.schema);
         (plan.table_use.nested_names.iter())
@@ -113,24 +117,30 @@ impl Plan {
         Ok(plan)
     }
 
-    /// Does not check for views and triggers that an earlier release has stored. The planner assumes the values of `parameters`.
+    /// Does not check for views and triggers that an earlier release has stored. The planner estimates for the values of `parameters`,
+    /// and may assume what `checked_questions` say of them.
     pub(super) fn compile_unchecked(
         connection: &Connection,
         translation: Rc<Translation>,
         sql: Option<&str>,
-        parameters: Parameters<'_>,
+        (parameters, checked_questions): (&dyn Parameters, &[SensitiveQuestion]),
     ) -> Result<Self, SqlError> {
         let handle = &connection.handle;
         let context = with_current_task(|task| task.context.clone());
         let estimator = Estimator::new(match (&translation.estimates, &context) {
-            (None, Some(context)) => EstimateSource::Statistics(&context.statistics, parameters),
+            (None, Some(context)) => {
+                EstimateSource::Statistics(&context.statistics, parameters, checked_questions)
+            }
             (estimates, _) => EstimateSource::Recorded(estimates.clone().unwrap_or_default()),
         });
         let has_volatile_call =
             (translation.nested_use.as_ref()).is_some_and(|it| it.has_volatile_call);
+        let explanation = translation.explain.map(Explanation::new);
         let prepare_statement = |sql: &str| {
-            handle.with_estimator(&estimator, || {
-                handle.prepare_client_statement(sql, has_volatile_call)
+            let prepare = || handle.prepare_client_statement(sql, has_volatile_call);
+            handle.with_estimator(&estimator, || match &explanation {
+                Some(explanation) => explanation.record_compilation(handle, prepare),
+                None => prepare(),
             })
         };
         let (mut statement, mut effects) = match sql {
@@ -145,6 +155,12 @@ impl Plan {
         let basis = estimator.finish().map(Box::new);
         if let Some((statement, basis)) = statement.as_mut().zip(basis.as_ref()) {
             statement.keep_estimates(basis.estimates.clone());
+        }
+        let table_use = Rc::new(handle.take_table_use());
+        if let Some((statement, explanation)) = statement.as_mut().zip(explanation) {
+            connection
+                .find_explained_names(&mut explanation.recorder.borrow_mut(), &translation)?;
+            statement.set_explanation(explanation);
         }
         let mut program_use =
             (statement.as_ref()).map_or_else(ProgramUse::default, Statement::find_program_use);
@@ -210,7 +226,7 @@ impl Plan {
             effects,
             descriptor: OnceCell::new(),
             program_use,
-            table_use: Rc::new(handle.take_table_use()),
+            table_use,
             is_read_only,
             batch_exclusion_count: Cell::new(0),
             placement: Cell::default(),

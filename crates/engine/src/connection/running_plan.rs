@@ -20,6 +20,7 @@ use tenure_sql::{
 };
 
 use super::Plan;
+use crate::counters::CallMeter;
 use crate::sqlite::{Handle, StepResult, SystemEnvironment};
 use crate::task::with_current_task;
 
@@ -47,6 +48,7 @@ pub struct RunningPlan {
     sample: VecDeque<Vec<Value<'static>>>,
     /// How the statement ended, if it did while it was sampled.
     last_step: Option<StepResult>,
+    meter: Option<CallMeter>,
 }
 
 impl Plan {
@@ -241,6 +243,8 @@ impl RunningPlan {
             } else {
                 execution.result_formats.clone()
             },
+            meter: (plan.translation.normalized.as_ref())
+                .and_then(|_| with_current_task(|task| task.context.counters.start_call())),
             plan,
             sample: VecDeque::new(),
             last_step: None,
@@ -402,6 +406,32 @@ impl RunningPlan {
         row_count: &mut u64,
         max_row_count: u64,
     ) -> Result<Progress, SqlError> {
+        let initial_count = *row_count;
+        self.meter.iter_mut().for_each(CallMeter::resume);
+        let progress = self.encode_rows(buffer, max_size, row_count, max_row_count)?;
+        if let Some((meter, statement)) = self.meter.as_mut().zip(self.plan.statement.as_ref()) {
+            meter.pause(
+                match self.plan.columns.is_empty() && self.plan.is_row_change() {
+                    true => statement.borrow().get_change_count(),
+                    false => *row_count - initial_count,
+                },
+            );
+        }
+        Ok(progress)
+    }
+
+    /// Keeps `pg_stat_statements` from counting a query again that a cursor repeats.
+    pub fn discard_meter(&mut self) {
+        self.meter = None;
+    }
+
+    fn encode_rows(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        max_size: usize,
+        row_count: &mut u64,
+        max_row_count: u64,
+    ) -> Result<Progress, SqlError> {
         apply_settings(&self.settings);
         let Some(statement) = &self.plan.statement else {
             return Ok(Progress::Done);
@@ -444,6 +474,13 @@ impl Drop for RunningPlan {
             statement.borrow_mut().reset();
         }
         self.plan.is_running.set(false);
+        if let Some((meter, statement)) = self
+            .meter
+            .take()
+            .zip(self.plan.translation.normalized.as_ref())
+        {
+            meter.finish(statement);
+        }
     }
 }
 

@@ -86,6 +86,7 @@ impl Plan {
     fn can_run_on_executor(&self) -> bool {
         self.is_plain_statement()
             && !self.needs_snapshot()
+            && self.translation.explain.is_none()
             && self.translation.constraint_mode.is_none()
             && self.translation.locks.clauses.is_empty()
             && !self.translation.locks.locks_database

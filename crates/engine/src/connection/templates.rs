@@ -96,9 +96,12 @@ impl Connection {
         if template.has_condition && self.may_plan_by_value(template) {
             return None;
         }
-        let translation = template.translate(
+        let mut translation = template.translate(
             Schema::new(self, &self.relations.schema).with_search_path(&self.search_path),
         )?;
+        translation
+            .normalized
+            .clone_from(&original.translation.normalized);
         let plan = self.compile_translation(translation.into()).ok()?;
         (plan.columns == original.columns
             && plan.untyped_column_indexes == original.untyped_column_indexes)

@@ -2,19 +2,23 @@
 //!
 //! A statement's *generic* plan assumes average values for its parameters. If the planner has asked a question whose
 //! answer depends on them, each execution answers it for its own values, and gets a *variant* that was compiled for
-//! similar answers. Estimates choose only among correct plans, so each variant is right for all values.
+//! similar estimates and the same assumptions.
 
 use std::rc::Rc;
 
 use tenure_protocol::SqlError;
-use tenure_protocol::statement::{Execution, Format, SessionState};
-use tenure_sql::{Literals, ParameterSource, PlanEstimates, Translation, Value, decode_parameter};
+use tenure_protocol::statement::{Execution, Format, SessionState, TypeOid};
+use tenure_sql::{
+    Literals, ParameterSource, PlanEstimates, Translation, Value, decode_parameter, oid,
+};
 
 use super::{Connection, Plan};
-use crate::statistics::{Answers, EstimateEnvironment, MAX_VALUE_SIZE, PlanBasis};
+use crate::statistics::{
+    Answers, EstimateEnvironment, MAX_VALUE_SIZE, Parameters, PlanBasis, UnknownParameters,
+};
 use crate::task::{Task, with_current_task};
 
-const MAX_VARIANT_COUNT: usize = 8;
+const MAX_VARIANT_COUNT: usize = 16;
 /// The literals of a longer statement count as unknown.
 const MAX_LITERAL_SQL_SIZE: usize = 8 << 10;
 
@@ -22,6 +26,64 @@ pub(super) struct Variant {
     answers: Answers,
     /// `None` is the generic plan.
     plan: Option<Rc<Plan>>,
+}
+
+/// The parameters of one execution.
+struct BoundParameters<'a> {
+    translation: &'a Translation,
+    execution: &'a Execution,
+}
+
+impl Parameters for BoundParameters<'_> {
+    /// Returns `None` for a value that is long, or that only the session can decode.
+    fn estimate_value(&self, index: usize) -> Option<Value<'static>> {
+        let Self {
+            translation,
+            execution,
+        } = self;
+        let types = &translation.parameter_types;
+        match translation.parameter_source {
+            ParameterSource::Client => {
+                let data = execution.parameters.get(index)?.as_deref();
+                data.is_none_or(|it| it.len() <= MAX_VALUE_SIZE)
+                    .then_some(())?;
+                let format = Format::select(&execution.parameter_formats, index);
+                let value =
+                    decode_parameter(*types.get(index)?, format, data, &EstimateEnvironment);
+                value.ok().map(Value::into_owned)
+            }
+            ParameterSource::Literals if execution.sql.len() <= MAX_LITERAL_SQL_SIZE => {
+                let literals = Literals::read(&execution.sql, translation)?;
+                let value = literals
+                    .convert_literals(types, &EstimateEnvironment)
+                    .nth(index)?;
+                value.ok().map(Value::into_owned)
+            }
+            ParameterSource::Literals | ParameterSource::CopyRows => None,
+        }
+    }
+
+    /// The decoding of any other type may depend on the session.
+    fn find_exact_value(&self, index: usize) -> Option<Value<'static>> {
+        const TYPES: [TypeOid; 6] = [
+            oid::BOOL,
+            oid::INT2,
+            oid::INT4,
+            oid::INT8,
+            oid::TEXT,
+            oid::VARCHAR,
+        ];
+        TYPES
+            .contains(self.translation.parameter_types.get(index)?)
+            .then(|| self.estimate_value(index))?
+    }
+
+    fn is_null(&self, index: usize) -> Option<bool> {
+        let has_parameters = self.translation.parameter_source == ParameterSource::Client;
+        (self.execution.parameters.get(index))
+            .filter(|_| has_parameters)
+            .map(Option::is_none)
+    }
 }
 
 impl Plan {
@@ -36,30 +98,6 @@ impl Plan {
         self.basis.as_ref().map(|it| &it.estimates)
     }
 
-    /// Returns `None` for a value that is long, or that only the session can decode.
-    fn peek_parameter(&self, execution: &Execution, index: usize) -> Option<Value<'static>> {
-        let types = &self.translation.parameter_types;
-        match self.translation.parameter_source {
-            ParameterSource::Client => {
-                let data = execution.parameters.get(index)?.as_deref();
-                data.is_none_or(|it| it.len() <= MAX_VALUE_SIZE)
-                    .then_some(())?;
-                let format = Format::select(&execution.parameter_formats, index);
-                let value =
-                    decode_parameter(*types.get(index)?, format, data, &EstimateEnvironment);
-                value.ok().map(Value::into_owned)
-            }
-            ParameterSource::Literals if execution.sql.len() <= MAX_LITERAL_SQL_SIZE => {
-                let literals = Literals::read(&execution.sql, &self.translation)?;
-                let value = literals
-                    .convert_literals(types, &EstimateEnvironment)
-                    .nth(index)?;
-                value.ok().map(Value::into_owned)
-            }
-            ParameterSource::Literals | ParameterSource::CopyRows => None,
-        }
-    }
-
     /// Returns the plan for the values of `execution`, or else the answers for which one must be compiled.
     fn find_variant(
         self: Rc<Self>,
@@ -68,16 +106,19 @@ impl Plan {
         let Some(basis) = self.basis.as_ref().filter(|it| !it.questions.is_empty()) else {
             return Ok(self);
         };
-        let answers = basis.answer_questions(&|index| self.peek_parameter(execution, index));
+        let answers = basis.answer_questions(&BoundParameters {
+            translation: &self.translation,
+            execution,
+        });
         let mut variants = self.variants.borrow_mut();
         if variants.is_empty() {
             variants.push(Variant {
-                answers: basis.answer_questions(&|_| None),
+                answers: basis.answer_questions(&UnknownParameters),
                 plan: None,
             });
         }
         let is_suitable = |it: &Variant| {
-            it.answers.are_close_to(&answers)
+            basis.are_compatible(&it.answers, &answers)
                 && it.plan.as_ref().is_none_or(|plan| plan.is_reusable())
         };
         let Some(index) = variants.iter().position(is_suitable) else {
@@ -140,10 +181,19 @@ impl Connection {
             Err(miss) => miss,
         };
         let compile = |connection: &mut Self| {
-            let parameters = |index| plan.peek_parameter(execution, index);
+            let parameters = BoundParameters {
+                translation: &plan.translation,
+                execution,
+            };
+            let questions = plan.basis.as_ref().map_or(&[][..], |it| &it.questions);
             let sql = plan.translation.statements.first().map(String::as_str);
-            Plan::compile_unchecked(connection, plan.translation.clone(), sql, &parameters)
-                .map(Rc::new)
+            Plan::compile_unchecked(
+                connection,
+                plan.translation.clone(),
+                sql,
+                (&parameters, questions),
+            )
+            .map(Rc::new)
         };
         let variant = Box::pin(self.run(task, compile)).await?;
         let mut variants = plan.variants.borrow_mut();

@@ -143,6 +143,9 @@ async fn skip_produced_rows(
     }
     let start = || {
         let mut plan = RunningPlan::start(plan, execution)?;
+        if skipped_count > 0 {
+            plan.discard_meter();
+        }
         let (mut rows, mut row_count, mut checksum) = (Vec::new(), 0, 0);
         while row_count < skipped_count {
             rows.clear();

@@ -9,11 +9,11 @@ use tenure_protocol::statement::{PragmaSet, SessionState};
 use tenure_transaction::TreeId;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Database;
 use crate::connection::Connection;
 use crate::locks::Predictions;
 use crate::statistics::{SampleSize, TableStatistics};
 use crate::task::{Task, run_coroutine};
+use crate::{Completion, Database};
 
 /// Sampling takes at most one part in this many of a thread, after a burst of this much CPU time.
 const TIME_FACTOR: u32 = 50;
@@ -108,6 +108,33 @@ impl Database {
 
     pub fn install_statistics(&self, bytes: &[u8]) {
         (self.shared.task_context.statistics).decode(bytes, self.get_page_count());
+    }
+
+    /// Follows each request. It has ended with a `ROLLBACK` if `is_rollback`.
+    pub fn count_completion(&self, completion: &Completion, is_rollback: bool) {
+        if completion.reply.state.transaction.is_none() && completion.resume_step.is_none() {
+            let is_rollback = is_rollback || completion.reply.error.is_some();
+            (self.shared.task_context.counters)
+                .count_transactions((!is_rollback).into(), is_rollback.into());
+        }
+    }
+
+    /// Returns the counters of the statistics views for a successor's [`Self::add_counters`].
+    pub fn export_counters(&self) -> Option<Bytes> {
+        let context = &self.shared.task_context;
+        let encode = || postcard::to_vec(&context.counters.sum_totals()).ok();
+        context
+            .statistics
+            .is_enabled()
+            .then(encode)?
+            .map(Into::into)
+    }
+
+    /// Ignores counters that it cannot decode.
+    pub fn add_counters(&self, bytes: &[u8]) {
+        if let Ok(totals) = postcard::from_bytes_exact(bytes) {
+            self.shared.task_context.counters.add_totals(&totals);
+        }
     }
 
     /// The hints have the predictions of locks, and then the statistics.

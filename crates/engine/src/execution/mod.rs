@@ -257,7 +257,11 @@ async fn dispatch_plan(
         move_connection(scope, version)?;
         if translation.is_definition && translation.statements.is_empty() {
             Portal::with_rows(Default::default(), Some(CommandTag::SKIPPED_ROW_COUNT))
-        } else if plan.is_streamable_query() && attempts.get_pending_calls().is_none() {
+        } else if plan.is_streamable_query()
+            && attempts.get_pending_calls().is_none()
+            // A repeated cursor would get other times.
+            && (translation.explain.is_none() || execution.row_limit.is_none())
+        {
             return attempt.start_query(scope, first_part_size).await;
         } else {
             return attempt.run_write(scope).await;

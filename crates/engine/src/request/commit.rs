@@ -410,6 +410,7 @@ async fn commit_pages(
         let mut commits = context.get_locks().commits.borrow_mut();
         if page_changes.has_rewritten_database {
             commits.remove_before(head.content_lsn);
+            task.context.counters.visit_totals(|it| it.trees.clear());
         } else if head.content_lsn != base.content_lsn {
             trees
                 .into_iter()

@@ -27,7 +27,7 @@ use tenure_sql::{
     Value, load_catalog, load_time_zone,
 };
 
-use super::Handle;
+use super::{Handle, statistics_views};
 use crate::task::{Task, with_current_task};
 
 /// The current task, or the system clock in UTC without limits outside one.
@@ -278,6 +278,30 @@ impl Environment for SystemEnvironment {
         record_session_read();
         let _ = require_writer_thread();
         with_current_task(|task| task.context.locks.list_statuses()).unwrap_or_default()
+    }
+
+    fn find_relation_statistic(&self, table: &str, index: Option<&str>, name: &str) -> Option<i64> {
+        record_session_read();
+        let handle = require_writer_thread()
+            .ok()
+            .and_then(|()| find_current_handle())?;
+        with_current_task(|task| {
+            statistics_views::find_relation_statistic(&task.context, &handle, table, index, name)
+        })?
+    }
+
+    fn list_counters(&self, lists_statements: bool) -> Vec<Row> {
+        record_session_read();
+        with_current_task(|task| statistics_views::list_counters(&task.context, lists_statements))
+            .unwrap_or_default()
+    }
+
+    fn reset_counters(&self, resets_statements: bool) -> Result<(), SqlError> {
+        let is_read_only = self.is_login_read_only();
+        with_current_task(|task| {
+            statistics_views::reset_counters(&task.context, is_read_only, resets_statements)
+        })
+        .unwrap_or(Ok(()))
     }
 
     fn list_sessions(&self) -> Result<Vec<SessionActivity>, SqlError> {

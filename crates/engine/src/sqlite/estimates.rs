@@ -22,6 +22,7 @@ const QUESTION_AVERAGE: c_int = 0;
 const QUESTION_EQUAL: c_int = 1;
 const QUESTION_RANGE: c_int = 2;
 const QUESTION_LIMIT: c_int = 3;
+const QUESTION_CLUSTERING: c_int = 4;
 const OPERAND_VALUE: c_int = 1;
 const OPERAND_PARAMETER: c_int = 2;
 const OPERAND_CALL: c_int = 3;
@@ -215,7 +216,13 @@ impl EstimateRequest {
                 get_format(first),
             ),
             QUESTION_LIMIT => Question::Limit(get_operand(first)?),
-            _ => Question::Clustering,
+            QUESTION_CLUSTERING => Question::Clustering,
+            _ => match (get_operand(first)?, get_operand(second)?) {
+                (Operand::Parameter(index), Operand::Value(value)) => {
+                    Question::Assumption(index, value)
+                }
+                _ => return None,
+            },
         })
     }
 

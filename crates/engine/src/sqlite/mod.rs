@@ -6,9 +6,11 @@
 mod allocator;
 mod authorizer;
 mod changed_rows_hook;
+mod counter_hook;
 mod discarded_journal;
 mod environment;
 mod estimates;
+mod explanation;
 mod functions;
 mod handle;
 mod imported;
@@ -27,6 +29,7 @@ mod saved_pages;
 mod sequence_hook;
 mod sequence_table;
 mod statement;
+mod statistics_views;
 mod temp_copy;
 mod temp_file;
 mod temp_types;
@@ -40,6 +43,7 @@ use std::sync::LazyLock;
 
 pub use authorizer::{Effects, STATISTICS_PREFIX, TableUse};
 pub use environment::SystemEnvironment;
+pub use explanation::Explanation;
 pub use functions::row_source::{StaticEnvironment, register_row_source};
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};

@@ -1,5 +1,6 @@
 //! A prepared statement that keeps its connection open, so that a cache or a cursor can own it.
 
+use std::collections::VecDeque;
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
@@ -12,7 +13,7 @@ use tenure_sql::{PlanEstimates, Value, describe_violation};
 use tenure_transaction::TreeId;
 
 use super::routine_hook::collect_trees;
-use super::{Handle, StatementSnapshot, SystemEnvironment};
+use super::{Explanation, Handle, StatementSnapshot, SystemEnvironment};
 use crate::statistics::{EstimateSource, Estimator};
 use crate::task::with_current_task;
 
@@ -85,6 +86,8 @@ pub struct Statement {
     handle: Rc<Handle>,
     /// SQLite has a pointer to it.
     estimator: Option<Box<Estimator<'static>>>,
+    /// Present if its result is its plan. SQLite has a pointer to it too.
+    explanation: Option<Box<Explanation>>,
 }
 
 impl Statement {
@@ -133,6 +136,7 @@ impl Statement {
             raw,
             handle: handle.clone(),
             estimator: None,
+            explanation: None,
         };
         let remainder = sql
             .get(tail.addr() - sql.as_ptr().addr()..)
@@ -173,8 +177,24 @@ impl Statement {
         };
     }
 
+    /// Makes it return its plan, which `explanation` has recorded.
+    pub fn set_explanation(&mut self, explanation: Box<Explanation>) {
+        unsafe {
+            self.explanation
+                .insert(explanation)
+                .attach(self.raw.as_ptr())
+        };
+    }
+
+    /// Returns whether it only describes a program, which never runs.
     pub fn is_explain(&self) -> bool {
-        unsafe { ffi::sqlite3_stmt_isexplain(self.raw.as_ptr()) != 0 }
+        (self.explanation.as_ref()).is_some_and(|it| !it.recorder.borrow().options.analyzes)
+            || unsafe { ffi::sqlite3_stmt_isexplain(self.raw.as_ptr()) != 0 }
+    }
+
+    /// Follows the end of a write.
+    pub fn get_change_count(&self) -> u64 {
+        self.handle.get_change_count()
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -275,7 +295,42 @@ impl Statement {
     }
 
     pub fn step(&mut self) -> Result<StepResult, SqlError> {
+        match self.explanation {
+            None => self.step_program(),
+            Some(_) => self.step_explanation(),
+        }
+    }
+
+    fn step_program(&self) -> Result<StepResult, SqlError> {
         self.convert_step_code(unsafe { ffi::sqlite3_step(self.raw.as_ptr()) })
+    }
+
+    #[cold]
+    fn step_explanation(&mut self) -> Result<StepResult, SqlError> {
+        let count_rows = || {
+            let mut row_count = 0;
+            while self.step_program()? == StepResult::Row {
+                row_count += 1;
+            }
+            Ok::<_, SqlError>(row_count)
+        };
+        let unstarted = self.explanation.as_ref().filter(|it| it.rows.is_none());
+        let new_rows = unstarted
+            .map(|it| it.create_rows(&self.handle, count_rows))
+            .transpose()?;
+        let rows = &mut self
+            .explanation
+            .as_mut()
+            .expect("the caller has checked it")
+            .rows;
+        match new_rows {
+            Some(_) => *rows = new_rows,
+            None => drop(rows.as_mut().and_then(VecDeque::pop_front)),
+        }
+        Ok(match rows.as_ref().is_some_and(|it| !it.is_empty()) {
+            true => StepResult::Row,
+            false => StepResult::Done,
+        })
     }
 
     fn convert_step_code(&self, code: c_int) -> Result<StepResult, SqlError> {
@@ -305,6 +360,10 @@ impl Statement {
     }
 
     pub fn get_value(&mut self, index: usize) -> Result<Value<'_>, SqlError> {
+        if let Some(explanation) = &self.explanation {
+            let row = explanation.rows.as_ref().and_then(VecDeque::front);
+            return Ok(row.map_or(Value::Null, |it| it.as_str().into()));
+        }
         let (raw, index) = (self.raw.as_ptr(), index as c_int);
         let read_bytes = |data: *const u8| match unsafe { ffi::sqlite3_column_bytes(raw, index) }
             as usize
@@ -334,6 +393,7 @@ impl Statement {
     /// Ends the statement and frees its parameters. An unfinished autocommit write commits here,
     /// unless its task has a failure.
     pub fn reset(&mut self) {
+        self.explanation.iter_mut().for_each(|it| it.rows = None);
         unsafe {
             ffi::sqlite3_reset(self.raw.as_ptr());
             ffi::sqlite3_clear_bindings(self.raw.as_ptr());

@@ -5,10 +5,9 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, Hash, Hasher};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tenure_sql::{PlanEstimates, Value};
@@ -29,7 +28,7 @@ const MAX_FACTOR: f32 = 5.0;
 /// Smaller estimates lead to the same plan: 8 rows.
 const MIN_RELEVANT_ESTIMATE: LogEstimate = 30;
 /// Each execution of the plan evaluates them.
-const MAX_SENSITIVE_QUESTION_COUNT: usize = 12;
+const MAX_SENSITIVE_QUESTION_COUNT: usize = 24;
 /// A routine can run any number of different statements.
 const MAX_PINNED_PLAN_COUNT: usize = 256;
 
@@ -54,6 +53,9 @@ pub enum Question {
     Limit(Operand),
     /// Its answer is [`Distribution::clustering_percent`] instead.
     Clustering,
+    /// The result of `IS NULL` on the parameter at this index if the value is NULL, and otherwise that of `=`. The answer
+    /// is 0 for false, 1 for true and 2 for NULL. A plan with such an answer is wrong for values with another.
+    Assumption(usize, Value<'static>),
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +67,7 @@ pub struct Target<'a> {
 
 /// A question whose answer depends on the values of parameters.
 pub struct SensitiveQuestion {
+    hash: u64,
     question: Question,
     distribution: Option<Rc<Distribution>>,
 }
@@ -74,7 +77,12 @@ pub struct SensitiveQuestion {
 pub struct Answers(SmallVec<[Option<LogEstimate>; 4]>);
 
 pub enum EstimateSource<'a> {
-    Statistics(&'a StatisticsStore, Parameters<'a>),
+    /// With the questions of the generic plan. Executions check no other assumption, so any other has no answer.
+    Statistics(
+        &'a StatisticsStore,
+        &'a dyn Parameters,
+        &'a [SensitiveQuestion],
+    ),
     Recorded(PlanEstimates),
 }
 
@@ -125,7 +133,7 @@ impl Bound {
         &self,
         format: FieldFormat,
         is_start: bool,
-        parameters: Parameters<'_>,
+        parameters: &dyn Parameters,
     ) -> Option<Key> {
         let value = self.operand.evaluate(parameters)?;
         let key = Key::from(SampledKey::new([convert_value(&value)], &[format]).get_bytes());
@@ -141,7 +149,7 @@ impl Question {
     fn answer(
         &self,
         distribution: Option<&Distribution>,
-        parameters: Parameters<'_>,
+        parameters: &dyn Parameters,
     ) -> Option<LogEstimate> {
         let row_count = match self {
             Self::Average(field_count) => distribution?.estimate_average(*field_count)?,
@@ -173,9 +181,24 @@ impl Question {
                 Value::Integer(limit @ 0..) => limit as f32,
                 _ => return None,
             },
+            Self::Assumption(index, Value::Null) => {
+                return parameters.is_null(*index).map(Into::into);
+            }
+            Self::Assumption(index, literal) => {
+                return match (parameters.find_exact_value(*index)?, literal) {
+                    (Value::Null, _) => Some(2),
+                    (Value::Integer(left), Value::Integer(right)) => Some((left == *right).into()),
+                    (Value::Text(left), Value::Text(right)) => Some((left == *right).into()),
+                    _ => None,
+                };
+            }
             Self::Clustering => return distribution?.clustering_percent.map(Into::into),
         };
         Some(convert_to_estimate(row_count))
+    }
+
+    fn is_assumption(&self) -> bool {
+        matches!(self, Self::Assumption(..))
     }
 
     fn is_sensitive(&self, distribution: Option<&Distribution>) -> bool {
@@ -193,6 +216,7 @@ impl Question {
                     && distribution.is_some_and(|it| it.estimate_range(&[], &[]).is_some())
             }
             Self::Limit(operand) => operand.has_parameter(),
+            Self::Assumption(..) => true,
         }
     }
 }
@@ -206,6 +230,9 @@ impl Hash for Question {
                 .for_each(|it| (2_u8, &it.operand, it.is_inclusive).hash(state)),
             Self::Limit(operand) => (3_u8, operand).hash(state),
             Self::Clustering => 4_u8.hash(state),
+            Self::Assumption(index, value) => {
+                (5_u8, index, Operand::Value(value.clone())).hash(state)
+            }
         }
     }
 }
@@ -221,12 +248,16 @@ impl<'a> Estimator<'a> {
         }
     }
 
-    /// `target` is `None` for a [`Question::Limit`].
+    /// `target` is `None` for a question about no table.
     pub fn answer(&self, target: Option<Target<'_>>, question: Question) -> Option<LogEstimate> {
         self.has_question.set(true);
-        let hash = FxBuildHasher.hash_one((target.map(|it| (it.table, it.subject)), &question));
-        let (store, parameters) = match &self.source {
-            EstimateSource::Statistics(store, parameters) => (store, parameters),
+        let mut hasher = DefaultHasher::new();
+        (target.map(|it| (it.table, it.subject)), &question).hash(&mut hasher);
+        let hash = hasher.finish();
+        let (store, parameters, checked_questions) = match &self.source {
+            EstimateSource::Statistics(store, parameters, questions) => {
+                (store, *parameters, questions)
+            }
             EstimateSource::Recorded(estimates) => {
                 let index = estimates.binary_search_by_key(&hash, |it| it.0).ok()?;
                 return Some(estimates[index].1.clamp(0, MAX_ESTIMATE));
@@ -241,12 +272,16 @@ impl<'a> Estimator<'a> {
                 }
                 distribution
             });
-            let answer = question.answer(distribution.as_deref(), parameters);
+            let is_checked = |it: &SensitiveQuestion| it.hash == hash;
+            let answer = (question.answer(distribution.as_deref(), parameters))
+                .filter(|_| !question.is_assumption() || checked_questions.iter().any(is_checked));
             let mut questions = self.questions.borrow_mut();
             if question.is_sensitive(distribution.as_deref())
                 && questions.len() < MAX_SENSITIVE_QUESTION_COUNT
+                && store.is_enabled()
             {
                 questions.push(SensitiveQuestion {
+                    hash,
                     question,
                     distribution,
                 });
@@ -277,10 +312,11 @@ impl PlanBasis {
     }
 
     /// Returns what a plan for `parameters` would assume. For an unknown value, an equality has the average.
-    pub fn answer_questions(&self, parameters: Parameters<'_>) -> Answers {
+    pub fn answer_questions(&self, parameters: &dyn Parameters) -> Answers {
         let answer = |SensitiveQuestion {
                           question,
                           distribution,
+                          ..
                       }: &SensitiveQuestion| {
             let distribution = distribution.as_deref();
             let find_average = || match question {
@@ -289,20 +325,24 @@ impl PlanBasis {
                 }
                 _ => None,
             };
-            let estimate = question
+            let answer = question
                 .answer(distribution, parameters)
                 .or_else(find_average)?;
-            Some(estimate.max(MIN_RELEVANT_ESTIMATE))
+            Some(if question.is_assumption() {
+                answer
+            } else {
+                answer.max(MIN_RELEVANT_ESTIMATE)
+            })
         };
         Answers(self.questions.iter().map(answer).collect())
     }
-}
 
-impl Answers {
-    /// Returns whether a plan for these suits the values of `other` too.
-    pub fn are_close_to(&self, other: &Self) -> bool {
-        self.0.iter().zip(&other.0).all(|pair| match pair {
-            (Some(left), Some(right)) => (left - right).abs() <= MAX_DISTANCE,
+    /// Returns whether a plan for the answers `planned` is right and suitable for values with the answers `actual`.
+    pub fn are_compatible(&self, planned: &Answers, actual: &Answers) -> bool {
+        (self.questions.iter().zip(planned.0.iter().zip(&actual.0))).all(|(it, pair)| match pair {
+            (Some(left), Some(right)) if !it.question.is_assumption() => {
+                (left - right).abs() <= MAX_DISTANCE
+            }
             (left, right) => left == right,
         })
     }

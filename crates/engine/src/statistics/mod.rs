@@ -20,15 +20,17 @@ use rustc_hash::FxHashMap;
 use tenure_pages::Storage;
 use tenure_protocol::ClusterVersion;
 use tenure_protocol::page::Page;
+use tenure_runtime::clock::get_unix_time_us;
 use tenure_transaction::{RowWrite, TreeId};
 
 use self::btree_page::BtreePage;
 pub use self::distribution::MAX_VALUE_SIZE;
 use self::distribution::{Distribution, MIN_HISTOGRAM_ROW_COUNT};
 pub use self::estimator::{
-    Answers, Bound, EstimateSource, Estimator, Field, PinnedEstimates, PlanBasis, Question, Target,
+    Answers, Bound, EstimateSource, Estimator, Field, PinnedEstimates, PlanBasis, Question,
+    SensitiveQuestion, Target,
 };
-pub use self::operand::{EstimateEnvironment, Operand, Parameters};
+pub use self::operand::{EstimateEnvironment, Operand, Parameters, UnknownParameters};
 pub use self::sampling::SampleSize;
 pub use self::table::{
     ColumnLayout, IndexLayout, Subject, TableLayout, TableStatistics, hash_name,
@@ -56,6 +58,27 @@ struct TableEntry {
     is_outdated: OutdatedFlag,
     /// The table may have changed since `statistics` were sampled, in ways that this writer has not counted.
     needs_check: bool,
+    /// That of the last sample, which may have differed too little to replace `statistics`.
+    row_count: u64,
+    samples: SampleHistory,
+}
+
+/// The samples of one table on this writer. The times are Unix times.
+#[derive(Clone, Copy, Default)]
+pub struct SampleHistory {
+    pub analysis_count: u64,
+    pub analysis_time_us: Option<u64>,
+    pub background_count: u64,
+    pub background_time_us: Option<u64>,
+}
+
+pub struct TableStatus {
+    pub sampled_row_count: Option<u64>,
+    pub page_count: u64,
+    /// With the committed changes since the sample.
+    pub live_row_count: u64,
+    pub changed_row_count: u64,
+    pub samples: SampleHistory,
 }
 
 /// The committed changes of a tree since it was sampled.
@@ -63,6 +86,8 @@ struct TreeChanges {
     row_count: u64,
     /// Inserted rows minus deleted ones.
     growth: i64,
+    /// Both numbers at the last request for a sample.
+    requested_at: (u64, i64),
     change_limit: u64,
     growth_limit: u64,
 }
@@ -92,13 +117,15 @@ impl TreeChanges {
         Self {
             row_count: 0,
             growth: 0,
+            requested_at: (0, 0),
             change_limit,
             growth_limit,
         }
     }
 
     fn is_due(&self) -> bool {
-        self.row_count >= self.change_limit || self.growth.unsigned_abs() >= self.growth_limit
+        self.row_count - self.requested_at.0 >= self.change_limit
+            || self.growth.abs_diff(self.requested_at.1) >= self.growth_limit
     }
 }
 
@@ -159,6 +186,25 @@ impl StatisticsStore {
         )
     }
 
+    /// Requests a sample if the table has none.
+    pub fn describe_table(&self, name: &str, root: TreeId) -> TableStatus {
+        let (tables, changes) = (self.tables.borrow(), self.changes.borrow());
+        let (entry, changes) = (tables.get(name), changes.get(&root));
+        let statistics = entry.and_then(|it| it.statistics.as_ref());
+        // A new table is known to be empty.
+        if statistics.is_none() && changes.is_none_or(|it| it.change_limit != 1) {
+            self.request_sample(root);
+        }
+        let row_count = entry.map_or(0, |it| it.row_count);
+        TableStatus {
+            sampled_row_count: statistics.map(|_| row_count),
+            page_count: statistics.map_or(0, |it| it.page_count.into()),
+            live_row_count: row_count.saturating_add_signed(changes.map_or(0, |it| it.growth)),
+            changed_row_count: changes.map_or(0, |it| it.row_count),
+            samples: entry.map(|it| it.samples).unwrap_or_default(),
+        }
+    }
+
     /// Follows the commit of `writes`.
     pub fn count_writes(&self, writes: &[RowWrite]) {
         let mut trees = self.changes.borrow_mut();
@@ -171,7 +217,7 @@ impl StatisticsStore {
                     i64::from(write.new_record.is_some()) - i64::from(write.old_record.is_some());
             }
             if changes.is_due() {
-                (changes.row_count, changes.growth) = (0, 0);
+                changes.requested_at = (changes.row_count, changes.growth);
                 self.request_sample(writes[0].tree);
             }
         }
@@ -217,6 +263,9 @@ impl StatisticsStore {
     pub fn update_table(&self, name: &str, statistics: TableStatistics) {
         let mut tables = self.tables.borrow_mut();
         let entry = tables.entry(name.to_owned()).or_default();
+        entry.row_count = statistics.get_row_count() as u64;
+        entry.samples.background_count += 1;
+        entry.samples.background_time_us = Some(get_unix_time_us());
         let is_large = statistics.get_row_count() >= MIN_HISTOGRAM_ROW_COUNT;
         let is_different =
             (entry.statistics.as_ref()).is_none_or(|it| it.differs_from(&statistics));
@@ -242,10 +291,11 @@ impl StatisticsStore {
         self.analysis_count.update(|it| it + 1);
         self.reset_changes(&statistics, false);
         (self.uncommitted_trees.borrow_mut()).extend((!is_committed).then_some(statistics.root));
-        self.replace_statistics(
-            self.tables.borrow_mut().entry(name.to_owned()).or_default(),
-            Some(statistics),
-        );
+        let mut tables = self.tables.borrow_mut();
+        let entry = tables.entry(name.to_owned()).or_default();
+        entry.samples.analysis_count += 1;
+        entry.samples.analysis_time_us = Some(get_unix_time_us());
+        self.replace_statistics(entry, Some(statistics));
         // The host then stores the hints.
         self.request_refresh();
     }
@@ -257,6 +307,9 @@ impl StatisticsStore {
             std::mem::take(&mut entry.is_outdated).set(true);
             self.generation.update(|it| it + 1);
         }
+        entry.row_count = statistics
+            .as_ref()
+            .map_or(0, |it| it.get_row_count() as u64);
         (entry.statistics, entry.needs_check) = (statistics, false);
     }
 

@@ -32,8 +32,33 @@ pub enum Operand {
     Prefix(Box<Operand>, usize),
 }
 
-/// Returns the value of the parameter at an index, unless it is unknown.
-pub type Parameters<'a> = &'a dyn Fn(usize) -> Option<Value<'static>>;
+/// What a compilation knows of the values of parameters.
+pub trait Parameters {
+    /// Returns a value that is good enough for an estimate.
+    fn estimate_value(&self, index: usize) -> Option<Value<'static>>;
+
+    /// Returns the value that the statement will get.
+    fn find_exact_value(&self, index: usize) -> Option<Value<'static>>;
+
+    fn is_null(&self, index: usize) -> Option<bool>;
+}
+
+/// For a generic plan.
+pub struct UnknownParameters;
+
+impl Parameters for UnknownParameters {
+    fn estimate_value(&self, _: usize) -> Option<Value<'static>> {
+        None
+    }
+
+    fn find_exact_value(&self, _: usize) -> Option<Value<'static>> {
+        None
+    }
+
+    fn is_null(&self, _: usize) -> Option<bool> {
+        None
+    }
+}
 
 /// The system clock in UTC, which is close enough for an estimate. It reaches no task.
 pub struct EstimateEnvironment;
@@ -77,10 +102,10 @@ impl Operand {
         }
     }
 
-    pub fn evaluate(&self, parameters: Parameters<'_>) -> Option<Value<'static>> {
+    pub fn evaluate(&self, parameters: &dyn Parameters) -> Option<Value<'static>> {
         let value = match self {
             Self::Value(value) => value.clone(),
-            Self::Parameter(index) => parameters(*index)?,
+            Self::Parameter(index) => parameters.estimate_value(*index)?,
             Self::Call(function, arguments) => {
                 let values: Vec<_> = arguments
                     .iter()

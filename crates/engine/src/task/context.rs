@@ -17,6 +17,7 @@ use tenure_transaction::TreeId;
 use tokio::sync::Semaphore;
 
 use crate::DatabaseConfig;
+use crate::counters::{CounterRegistry, Counters};
 use crate::locks::Locks;
 use crate::row_state::row_tracker::RowTrackers;
 use crate::sequences::Sequences;
@@ -32,6 +33,7 @@ pub struct TaskContext {
     pub row_trackers: RowTrackers,
     /// Empty on a worker, whose plans come with their estimates.
     pub statistics: StatisticsStore,
+    pub counters: Counters,
     pub cpu_share: CpuShare,
     pub stall_budget: StallBudget,
     pub run_queues: RunQueues,
@@ -55,6 +57,7 @@ pub struct TaskContext {
 pub struct SharedBudgets {
     memory_account: Arc<MemoryAccount>,
     temp_bytes: Arc<AtomicUsize>,
+    counters: CounterRegistry,
     function_queue: Arc<Semaphore>,
 }
 
@@ -64,6 +67,7 @@ impl TaskContext {
         let budgets = SharedBudgets {
             memory_account: Arc::new(memory_account),
             temp_bytes: Arc::default(),
+            counters: CounterRegistry::default(),
             function_queue: Arc::new(Semaphore::new(1)),
         };
         Self::with_budgets(config, budgets)
@@ -73,6 +77,7 @@ impl TaskContext {
         SharedBudgets {
             memory_account: self.memory_account.clone(),
             temp_bytes: self.temp_space.used_bytes.clone(),
+            counters: self.counters.registry.clone(),
             function_queue: self.function_queue.clone(),
         }
     }
@@ -90,6 +95,7 @@ impl TaskContext {
             last_rowids: RefCell::default(),
             row_trackers: RowTrackers::default(),
             statistics: StatisticsStore::default(),
+            counters: Counters::new(budgets.counters),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
             run_queues: RunQueues::default(),

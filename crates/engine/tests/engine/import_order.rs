@@ -7,6 +7,8 @@ const LAYERS: &[&str] = &[
     "config",
     "interface",
     "statistics",
+    "counters",
+    "explain",
     "row_state",
     "task",
     "foreign_keys",

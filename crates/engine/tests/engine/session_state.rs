@@ -47,7 +47,9 @@ async fn pragmas_belong_to_the_session() {
     first
         .send_steps(vec![create_describe_step("PRAGMA foreign_keys = OFF")])
         .await;
-    first.query("EXPLAIN PRAGMA foreign_keys = OFF").await;
+    first
+        .query("EXPLAIN QUERY PLAN PRAGMA foreign_keys = OFF")
+        .await;
     first
         .expect_error(orphan, SqlState::FOREIGN_KEY_VIOLATION)
         .await;

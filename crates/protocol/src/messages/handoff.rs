@@ -79,6 +79,9 @@ pub enum StatePart {
     /// The planner's statistics. They serve only to choose among correct plans.
     #[serde(with = "crate::version::VariantSince::<7>")]
     Statistics(Bytes),
+    /// The counters of the statistics views, for a candidate that has reported [`CandidateMessage::Serving`].
+    #[serde(with = "crate::version::VariantSince::<7>")]
+    Counters(Bytes),
 }
 
 /// A session as it passes from one writer to the next.

@@ -33,6 +33,17 @@ pub(super) static CATALOG_FUNCTIONS: &[Signature] = &[
         ("pid", INT4), ("usename", NAME), ("application_name", TEXT), ("client_addr", TEXT), ("client_port", INT4), ("backend_start", TIMESTAMPTZ),
         ("xact_start", TIMESTAMPTZ), ("query_start", TIMESTAMPTZ), ("state_change", TIMESTAMPTZ), ("state", TEXT), ("query", TEXT),
     ]).stable(),
+    define("tenure_statements", &[], ANY, "'statements', 9").returning_rows(&[
+        ("queryid", INT8), ("query", TEXT), ("calls", INT8), ("rows", INT8), ("total_exec_time", FLOAT8), ("min_exec_time", FLOAT8),
+        ("max_exec_time", FLOAT8), ("mean_exec_time", FLOAT8), ("stddev_exec_time", FLOAT8),
+    ]).stable(),
+    define("tenure_database_counters", &[], ANY, "'database_counters', 7").returning_rows(&[
+        ("xact_commit", INT8), ("xact_rollback", INT8), ("tup_returned", INT8), ("tup_inserted", INT8), ("tup_updated", INT8),
+        ("tup_deleted", INT8), ("reset_time_us", INT8),
+    ]).stable(),
+    define_lookup("tenure_relation_statistic", &[OID, TEXT], INT8),
+    define_native("pg_stat_reset", &[], Exact(Type::VOID)).volatile(),
+    define_native("pg_stat_statements_reset", &[], TIMESTAMPTZ).volatile(),
     define("tenure_cursors", &[], ANY, "'cursors', 2").returning_rows(&[("name", TEXT), ("is_holdable", BOOL)]).stable(),
     define("tenure_locks", &[], ANY, "'locks', 9").returning_rows(&[
         ("locktype", TEXT), ("pid", INT4), ("mode", TEXT), ("granted", BOOL), ("schema_name", NAME), ("table_name", NAME),

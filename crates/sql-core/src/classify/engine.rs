@@ -96,6 +96,9 @@ pub(super) fn classify_command(
     cursor: &mut TokenCursor<'_>,
 ) -> Result<Option<EngineStatement>, SqlError> {
     if let Some(mut statement) = find_command(command) {
+        if command.matches_text("EXPLAIN") {
+            statement.can_write = may_analyze_write(cursor.clone());
+        }
         statement.can_write =
             statement.can_write || cursor.accept_call("setval") || cursor.accept_call("pg_notify");
         return Ok(Some(statement));
@@ -123,6 +126,22 @@ pub(super) fn classify_command(
         )),
         None => Ok(None),
     }
+}
+
+/// `cursor` follows `EXPLAIN`.
+fn may_analyze_write(mut cursor: TokenCursor<'_>) -> bool {
+    let mut tokens = std::iter::from_fn(|| cursor.advance());
+    tokens.any(|it| it.is_any(&["ANALYZE", "ANALYSE"]))
+        && tokens.any(|it| {
+            it.is_any(&[
+                "INSERT",
+                "UPDATE",
+                "DELETE",
+                "REPLACE",
+                "setval",
+                "pg_notify",
+            ])
+        })
 }
 
 fn has_public_grantee(mut cursor: TokenCursor<'_>) -> bool {

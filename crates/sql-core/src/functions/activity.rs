@@ -57,6 +57,12 @@ pub(super) fn list_cursors(
     ))
 }
 
+/// Returns the time of the reset.
+pub(super) fn reset_statements(_: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
+    environment.reset_counters(true)?;
+    create_timestamp(environment.get_unix_time_micros())
+}
+
 pub(super) fn list_locks(_: &[Value<'_>], environment: &dyn Environment) -> Result<Rows, SqlError> {
     const TABLES_QUERY: &str = "SELECT rootpage, name FROM main.sqlite_schema WHERE type = 'table'";
     let locks = environment.list_locks();

@@ -384,6 +384,8 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_type_property", 3, strict!(system::get_type_property)),
     define_volatile("pg_backend_pid", 0, |_, environment| Ok(Value::Integer(environment.get_process_id().into()))),
     define_volatile("tenure_sequence_count", 1, |arguments, environment| Ok(environment.find_sequence_count(false, &format_value(&arguments[0])).map_or(Value::Null, Value::Integer))),
+    define_volatile("pg_stat_reset", 0, |_, environment| environment.reset_counters(false).map(|()| "".into())),
+    define_volatile("pg_stat_statements_reset", 0, activity::reset_statements),
     define_volatile("pg_cancel_backend", 1, strict!(activity::cancel_backend)),
     define_volatile("pg_terminate_backend", 1, strict!(activity::terminate_backend)),
     define_volatile("pg_blocking_pids", 1, strict!(settings::list_blocking_processes)),

@@ -69,6 +69,8 @@ pub static SET_FUNCTIONS: &[SetFunction] = &[
     define_set("sessions", 0, super::activity::list_activity),
     define_set("cursors", 0, super::activity::list_cursors),
     define_set("locks", 0, super::activity::list_locks),
+    define_set("statements", 0, |_, environment| Ok(Box::new(environment.list_counters(true).into_iter()))),
+    define_set("database_counters", 0, |_, environment| Ok(Box::new(environment.list_counters(false).into_iter()))),
     define_set("settings", 0, |_, environment| Ok(Box::new(settings::list_settings(environment)?.into_iter()))),
 ];
 

@@ -13,9 +13,9 @@ use crate::value::Value;
 
 /// The extensions that `CREATE EXTENSION` accepts, with their versions. Their functions need no extension.
 #[rustfmt::skip]
-pub const EXTENSIONS: [(&str, &str); 9] = [
-    ("btree_gin", "1.3"), ("btree_gist", "1.7"), ("citext", "1.6"), ("fuzzystrmatch", "1.2"), ("pg_trgm", "1.6"), ("pgcrypto", "1.3"),
-    ("plpgsql", "1.0"), ("unaccent", "1.1"), ("uuid-ossp", "1.1"),
+pub const EXTENSIONS: [(&str, &str); 10] = [
+    ("btree_gin", "1.3"), ("btree_gist", "1.7"), ("citext", "1.6"), ("fuzzystrmatch", "1.2"), ("pg_stat_statements", "1.12"), ("pg_trgm", "1.6"),
+    ("pgcrypto", "1.3"), ("plpgsql", "1.0"), ("unaccent", "1.1"), ("uuid-ossp", "1.1"),
 ];
 
 /// `tenure_catalog(name of the SQL function, argument, ...)`.

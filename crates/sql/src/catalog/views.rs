@@ -15,6 +15,13 @@ pub(crate) struct SystemView {
     pub query: &'static str,
 }
 
+impl SystemView {
+    /// Returns whether it has a call that cluster version 6 lacks.
+    pub fn reads_counters(&self) -> bool {
+        self.name.starts_with("pg_stat_") && self.name != "pg_stat_activity"
+    }
+}
+
 pub(super) static SYSTEM_VIEWS: LazyLock<Vec<SystemView>> = LazyLock::new(|| {
     let files = [
         ("pg_catalog", include_str!("views.sql")),

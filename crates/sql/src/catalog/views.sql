@@ -46,26 +46,33 @@ CREATE VIEW pg_cursors AS SELECT name, is_holdable, false AS is_binary FROM tenu
 
 CREATE VIEW pg_settings AS SELECT * FROM pg_show_all_settings();
 
--- The counters are zero, as in PostgreSQL with track_counts off.
 CREATE VIEW pg_stat_all_indexes AS
 SELECT indrelid AS relid, indexrelid, nspname AS schemaname, t.relname, i.relname AS indexrelname,
-  0::bigint AS idx_scan, 0::bigint AS idx_tup_read, 0::bigint AS idx_tup_fetch
+  tenure_relation_statistic(indexrelid, 'idx_scan') AS idx_scan, tenure_relation_statistic(indexrelid, 'idx_tup_read') AS idx_tup_read,
+  tenure_relation_statistic(indexrelid, 'idx_tup_read') AS idx_tup_fetch
 FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class t ON t.oid = indrelid
   JOIN pg_namespace n ON n.oid = t.relnamespace;
 
+-- A table has no dead rows, and needs no vacuum.
 CREATE VIEW pg_stat_all_tables AS
-SELECT relid, schemaname, relname, 0::bigint AS seq_scan, 0::bigint AS seq_tup_read, idx_blks_hit AS idx_scan,
-  idx_blks_hit AS idx_tup_fetch, 0::bigint AS n_tup_ins, 0::bigint AS n_tup_upd, 0::bigint AS n_tup_del,
-  0::bigint AS n_tup_hot_upd, 0::bigint AS n_live_tup, 0::bigint AS n_dead_tup, 0::bigint AS n_mod_since_analyze,
+SELECT relid, schemaname, relname, tenure_relation_statistic(relid, 'seq_scan') AS seq_scan,
+  tenure_relation_statistic(relid, 'seq_tup_read') AS seq_tup_read, idx_blks_hit + tenure_relation_statistic(relid, 'idx_scan') AS idx_scan,
+  idx_blks_hit + tenure_relation_statistic(relid, 'idx_tup_read') AS idx_tup_fetch, tenure_relation_statistic(relid, 'n_tup_ins') AS n_tup_ins,
+  tenure_relation_statistic(relid, 'n_tup_upd') AS n_tup_upd, tenure_relation_statistic(relid, 'n_tup_del') AS n_tup_del,
+  0::bigint AS n_tup_hot_upd, tenure_relation_statistic(relid, 'n_live_tup') AS n_live_tup, 0::bigint AS n_dead_tup,
+  tenure_relation_statistic(relid, 'n_mod_since_analyze') AS n_mod_since_analyze,
   0::bigint AS n_ins_since_vacuum, NULL::timestamptz AS last_vacuum, NULL::timestamptz AS last_autovacuum,
-  NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze, 0::bigint AS vacuum_count,
-  0::bigint AS autovacuum_count, 0::bigint AS analyze_count, 0::bigint AS autoanalyze_count
+  to_timestamp(tenure_relation_statistic(relid, 'last_analyze') / 1e6::float8) AS last_analyze,
+  to_timestamp(tenure_relation_statistic(relid, 'last_autoanalyze') / 1e6::float8) AS last_autoanalyze, 0::bigint AS vacuum_count,
+  0::bigint AS autovacuum_count, tenure_relation_statistic(relid, 'analyze_count') AS analyze_count,
+  tenure_relation_statistic(relid, 'autoanalyze_count') AS autoanalyze_count
 FROM pg_statio_all_tables;
 
 CREATE VIEW pg_stat_user_indexes AS SELECT * FROM pg_stat_all_indexes WHERE schemaname <> 'pg_catalog';
 
 CREATE VIEW pg_stat_user_tables AS SELECT * FROM pg_stat_all_tables WHERE schemaname <> 'pg_catalog';
 
+-- These counters are zero, as in PostgreSQL with track_counts off.
 CREATE VIEW pg_statio_all_tables AS
 SELECT c.oid AS relid, nspname AS schemaname, relname, 0::bigint AS heap_blks_read, 0::bigint AS heap_blks_hit,
   CASE WHEN relhasindex THEN 0::bigint END AS idx_blks_read, CASE WHEN relhasindex THEN 0::bigint END AS idx_blks_hit,
@@ -103,3 +110,13 @@ SELECT (SELECT oid FROM pg_database WHERE datname = current_database()) AS datid
   CASE WHEN locktype IS NOT NULL THEN 'Lock' END AS wait_event_type, locktype AS wait_event, state,
   NULL::xid AS backend_xid, NULL::xid AS backend_xmin, NULL::bigint AS query_id, query, 'client backend'::text AS backend_type
 FROM tenure_sessions() LEFT JOIN waits USING (pid);
+
+CREATE VIEW pg_stat_database AS
+SELECT oid AS datid, datname, (SELECT count(*) FROM tenure_sessions())::integer AS numbackends, xact_commit, xact_rollback,
+  tup_returned, tup_inserted, tup_updated, tup_deleted, to_timestamp(reset_time_us / 1e6::float8) AS stats_reset
+FROM pg_database, tenure_database_counters() WHERE datname = current_database();
+
+CREATE VIEW pg_stat_statements AS
+SELECT datdba AS userid, oid AS dbid, true AS toplevel, queryid, query, calls, total_exec_time, min_exec_time, max_exec_time,
+  mean_exec_time, stddev_exec_time, "rows"
+FROM pg_database, tenure_statements() WHERE datname = current_database();

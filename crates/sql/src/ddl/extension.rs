@@ -42,6 +42,10 @@ pub(super) fn create_extension(
             "Create it in public.",
         ));
     }
+    if name.text == "pg_stat_statements" {
+        (script.schema)
+            .require_version(tenure_protocol::ClusterVersion(7), "pg_stat_statements")?;
+    }
     let key = EntryKey::new(EntryKind::Extension, "", &name);
     if script.schema.find_entry(&key)?.is_some() {
         let message = format!("extension \"{name}\" already exists");

@@ -38,6 +38,10 @@ impl<'a> Resolver<'a> {
             .iter()
             .find_map(|schema| find_system_view(schema, name))
         {
+            if self.stored_in.is_some() && view.reads_counters() {
+                (self.schema)
+                    .require_version(tenure_protocol::ClusterVersion(7), "a view on statistics")?;
+            }
             static EMPTY_PATH: SearchPath = SearchPath::EMPTY;
             let query = self.resolve_view_query(
                 view.query,

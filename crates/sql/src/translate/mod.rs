@@ -6,13 +6,15 @@
 
 mod channels;
 mod copy;
+mod explain;
+mod normalization;
 
 use tenure_protocol::statement::{Column, ColumnOrigin, TypeOid};
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql_core::advisory::AdvisoryCall;
 use tenure_sql_core::datetime::ClockLiteral;
 use tenure_sql_core::directives::{BOUND_NAMES_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, check_grammar};
-use tenure_sql_core::errors::{create_unsupported_error, is_source_error};
+use tenure_sql_core::errors::is_source_error;
 use tenure_sql_core::functions::may_use_search;
 use tenure_sql_core::split::split_statements;
 use tenure_sql_core::token_stream::TokenCursor;
@@ -21,6 +23,9 @@ use tenure_sql_core::with_statement::WithStatement;
 
 use self::channels::translate_channel_command;
 use self::copy::{CopyTarget, build_statement};
+pub use self::explain::ExplainOptions;
+use self::explain::translate_explain;
+pub use self::normalization::NormalizedStatement;
 use crate::ddl::{self, check_temp_triggers, translate_definition};
 use crate::locking::{RequestedLocks, TableLocks};
 use crate::parse::{parse_data_statement, parse_expression};
@@ -114,6 +119,10 @@ pub struct Translation {
     pub constraint_mode: Option<ConstraintMode>,
     /// If present, the planner uses them instead of the current statistics.
     pub estimates: Option<PlanEstimates>,
+    /// Present if the result is the statement's plan.
+    pub explain: Option<ExplainOptions>,
+    /// Present for a client's query or row change.
+    pub normalized: Option<NormalizedStatement>,
     pub(crate) copy_target: Option<Box<CopyTarget>>,
     pub(crate) result_shape: ResultShape,
 }
@@ -128,6 +137,7 @@ impl Translation {
         Self {
             statements: vec![calls.input_sql.clone()],
             fetched_calls: None,
+            normalized: None,
             result_shape: ResultShape::Untyped,
             ..self.clone()
         }
@@ -216,7 +226,12 @@ fn translate_command(
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
         Some(command) if command.is_any(DATA_COMMANDS) || command.matches_text("CALL") => {
-            return translate_data_statement(sql, declared_types, schema);
+            let mut translation = translate_data_statement(sql, declared_types, schema)?;
+            translation.normalized = Some(NormalizedStatement::new(
+                sql,
+                translation.parameter_types.len(),
+            ));
+            return Ok(translation);
         }
         Some(command) => match command.fold_case(&mut [0; 24]) {
             b"explain" => {
@@ -301,42 +316,6 @@ pub fn is_definition(sql: &str) -> bool {
         && TokenCursor::new(sql).accept_any(&[
             "CREATE", "ALTER", "DROP", "TRUNCATE", "COMMENT", "GRANT", "REVOKE", "REFRESH",
         ])
-}
-
-/// `sql` is what follows `EXPLAIN`. The result is SQLite's.
-fn translate_explain(
-    sql: &str,
-    declared_types: &[TypeOid],
-    schema: Schema<'_>,
-) -> Result<Translation, SqlError> {
-    let mut cursor = TokenCursor::new(sql);
-    let prefix = if cursor.accept("QUERY PLAN") {
-        "EXPLAIN QUERY PLAN "
-    } else {
-        "EXPLAIN "
-    };
-    let create_error = || {
-        create_unsupported_error(
-            "this form of EXPLAIN",
-            "Use EXPLAIN QUERY PLAN on a query, INSERT, UPDATE or DELETE.",
-        )
-    };
-    if cursor
-        .peek()
-        .is_some_and(|command| command.is_any(&["(", "ANALYZE", "VERBOSE", "EXPLAIN", "COPY"]))
-    {
-        return Err(create_error());
-    }
-    let mut translation = translate(&sql[cursor.get_consumed_end()..], declared_types, schema)?;
-    let [statement] = &mut translation.statements[..] else {
-        return Err(create_error());
-    };
-    statement.insert_str(0, prefix);
-    Ok(Translation {
-        statements: translation.statements,
-        parameter_types: translation.parameter_types,
-        ..Translation::default()
-    })
 }
 
 pub(crate) fn translate_data_statement(

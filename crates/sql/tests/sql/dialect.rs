@@ -262,7 +262,7 @@ fn refuses_with_a_hint() {
             "DELETE FROM t RETURNING (SELECT count(*) FROM t)",
             "separate",
         ),
-        ("EXPLAIN ANALYZE SELECT 1", "QUERY PLAN"),
+        ("EXPLAIN CREATE TABLE u (a int)", "QUERY PLAN"),
         ("SELECT INTERVAL '1' DAY", "in the string"),
         ("SELECT :name", "$1"),
         ("SELECT array_agg(DISTINCT id::numeric) FROM t", "subquery"),

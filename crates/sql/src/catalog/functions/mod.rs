@@ -2,6 +2,7 @@
 
 mod privileges;
 mod sizes;
+mod statistics;
 
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql_core::codec::array::build_array;
@@ -136,6 +137,9 @@ pub(super) fn call_function(names: &Names<'_>, name: &str, values: &[Value<'_>])
         }
         "parent_form" if let [table, column, value] = values => names
             .run_with_schema(|it| it.find_parent_form(get_text(table), get_text(column), value))?,
+        "tenure_relation_statistic" => {
+            statistics::find_statistic(names, oid, arguments.get_text(1))?.into()
+        }
         "sequence_target" => find_sequence_target(names, oid)?.into(),
         "pg_sequence_last_value" => read_last_value(names, oid)?.into(),
         "pg_get_serial_sequence" => find_serial_sequence(names, arguments)?.into(),

@@ -47,7 +47,7 @@ pub(super) fn measure_object(
 }
 
 /// SQLite names the index of a key that a table's definition contains by itself. A rowid has no index.
-fn find_tree(
+pub(super) fn find_tree(
     names: &Names<'_>,
     relation: &RelationEntry,
 ) -> Result<Option<(Namespace, String)>, SqlError> {

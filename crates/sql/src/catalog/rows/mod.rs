@@ -44,7 +44,7 @@ pub(super) fn find_reader(table_name: &str) -> TableReader {
         "pg_attrdef" => define_reader(|it| list_columns(it, |column| column.default.is_some()), |it, row, name, _| relations::read_column(&it.relations[row.0], row.1, name)),
         "pg_attribute" => define_reader(|it| list_columns(it, |_| true), |it, row, name, _| relations::read_column(&it.relations[row.0], row.1, name)),
         "pg_authid" => define_reader(|_| list_all(&[()]), |_, _, name, environment| system::read_role(name, environment)),
-        "pg_class" => define_reader(|it| list_all(&it.relations), |it, row, name, _| relations::read_class(it, &it.relations[row.0], name)),
+        "pg_class" => define_reader(|it| list_all(&it.relations), |it, row, name, environment| relations::read_class(it, &it.relations[row.0], name, environment)),
         "pg_collation" => define_reader(|_| list_all(&COLLATIONS), |_, row, name, _| system::read_collation(row.0, name)),
         "pg_constraint" => define_reader(|it| [list_all(&it.constraints), user_types::list_members(it, true)].concat(), |it, row, name, _| match row {
             (index, 0) => constraints::read_constraint(it, &it.constraints[index], name),

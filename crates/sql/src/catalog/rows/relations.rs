@@ -1,5 +1,6 @@
 //! `pg_class`, `pg_attribute`, `pg_attrdef` and `pg_sequence`.
 
+use tenure_sql_core::environment::Environment;
 use tenure_sql_core::types::Type;
 use tenure_sql_core::value::Value;
 
@@ -10,6 +11,7 @@ use crate::catalog::builtins::{
 };
 use crate::catalog::definitions::encode_node_tree;
 use crate::catalog::objects::{Catalog, ConstraintBody, RelationEntry, SequenceEntry};
+use crate::schema::Namespace;
 use crate::schema::definition::{Identity, KEY_COLLATION_OPTION, UNTYPED_COLUMN_OPTION};
 use crate::schema::materialized_views::Materialization;
 use crate::schema::stored_catalog::{FIRST_USER_OID, ROW_TYPE_OFFSET};
@@ -18,8 +20,15 @@ pub(super) fn read_class<'a>(
     catalog: &Catalog,
     relation: &'a RelationEntry,
     name: &str,
+    environment: &dyn Environment,
 ) -> Option<Value<'a>> {
     let is_user_relation = relation.oid >= FIRST_USER_OID;
+    let find_statistic = |name| match &relation.storage {
+        Some((Namespace::Main, table)) if relation.kind != "i" => {
+            environment.find_relation_statistic(table, None, name)
+        }
+        _ => None,
+    };
     Some(match name {
         "oid" => relation.oid.into(),
         "relname" => relation.name.as_str().into(),
@@ -40,7 +49,9 @@ pub(super) fn read_class<'a>(
         )?
         .into(),
         "relfilenode" if !matches!(relation.kind, "v" | "c") => relation.oid.into(),
-        "reltuples" => Value::Real(-1.0),
+        "reltuples" => Value::Real(find_statistic("reltuples").unwrap_or(-1) as f64),
+        // A page has half the size of PostgreSQL's block.
+        "relpages" => ((find_statistic("page_count")? + 1) / 2).into(),
         // `pg_dump` builds a key from its columns and these options. Without one that fails the restore, its copy would admit duplicates.
         "reloptions" if has_own_key_collation(catalog, relation.oid) => {
             create_array(1, [format!("{KEY_COLLATION_OPTION}=true")])
