@@ -9,4 +9,6 @@ That the two stalls had this cause is inferred from the matching duration.
 **Fix.** The number of records between two waits doubles, up to 32, while a wait takes at least 4 ms and at most 1.5 times as long as the previous one. Otherwise it halves.
 A fast disk keeps one record, and a slow link one or two, so neighbours wait behind about as much as before.
 
+With the delay of 80 ms, the statement then took 2.1 s, in one local run.
+
 **Test.** `window_grows_only_under_a_long_latency`.

@@ -42,3 +42,20 @@ reference count was in another core's cache. The writer now prefetches those of 
 
 A load of only autocommit writes therefore gains nothing from executors, even if its statements are expensive and never conflict. Running each turn's writes as one job over
 one buffer would keep the chaining.
+
+## Local figures
+
+Each cell is one window of 2-3 s on a shared 32-core machine, without link-time optimization. They are leads, and not results. 82a5695f also runs statements on executors,
+so no cell shows the gain of parts alone. `TENURE_MIN_PART_WRITES=1000000` turns parts off for such a comparison.
+
+| Commits a second on `large` | 5a9d2ee3 | 82a5695f | The same without executors |
+| --- | --- | --- | --- |
+| `order`, 600 sessions | 4,366 | 7,830 | 5,984 |
+| `application` at Zipf 1, 300 sessions | 4,364 | **3,584** | 4,125 |
+
+- Parts without statements on executors gained nothing: 4,846 `application` commits a second at Zipf 0.5 against 5,183 before, both under `perf`. The writer's thread was the limit.
+- With those statements it was 6,803, and the writer's thread still took 146 µs for a commit. The queue had 15% of that: publishing 4.8, waking executors 3.6, the commit index 3.3 and
+  validation 1.6. Locks had 8.4%. The prefetch did not lower the share of publishing, because the list of a slot's old versions was still in another core's cache. That list is now prefetched too, which has not been measured.
+- In 82a5695f the hot row keeps the executors active, and is slower with them.
+- sysbench's `oltp_read_write` with 256 sessions has a quarter of PostgreSQL 18's rate: 1,821 against 6,803 at `READ COMMITTED`, and 70 against 268 when serializable. Each transaction reads
+  hundreds of the few thousand hot rows, so the serializable rate probably needs a limit on the transactions that run at once.
