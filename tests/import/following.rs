@@ -269,6 +269,12 @@ async fn abort_drops_the_slot_of_an_import_that_cannot_resume() {
             "lacks the changes",
         ),
         (
+            "DO $$ DECLARE name text := (SELECT pubname FROM pg_publication); BEGIN \
+             EXECUTE format('ALTER PUBLICATION %I DROP TABLE t', name); UPDATE t SET n = 0; \
+             EXECUTE format('ALTER PUBLICATION %I ADD TABLE t', name); END $$",
+            "has not always been",
+        ),
+        (
             "ALTER TABLE t DROP CONSTRAINT t_pkey",
             "lost its replica identity",
         ),

@@ -20,6 +20,6 @@ SELECT md5(string_agg(part, ',' ORDER BY part)) || ' ' || label FROM (
     UNION ALL SELECT label, (oid, typnotnull, typdefault)::text FROM types
     UNION ALL SELECT label, (attname, version)::text FROM types JOIN attributes ON attrelid = typrelid
     UNION ALL SELECT label, (k.oid, k.xmin)::text FROM types t JOIN pg_constraint k ON contypid = t.oid
-    UNION ALL SELECT label, (enumlabel, e.oid)::text FROM types t JOIN pg_enum e ON enumtypid = t.oid
+    UNION ALL SELECT label, (enumlabel, e.oid, e.xmin)::text FROM types t JOIN pg_enum e ON enumtypid = t.oid
 ) AS parts (label, part)
 GROUP BY label

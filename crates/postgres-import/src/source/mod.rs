@@ -145,14 +145,15 @@ impl Source {
                 "the source's schema has changed: {names} has lost its replica identity, and is no longer published"
             );
         }
+        // A table was not always published if its entry and the publication have different last writers.
         let names = self
             .list_objects(&format!(
-                "SELECT name FROM relations WHERE relkind = 'r' AND oid NOT IN ({members})"
+                "SELECT name FROM relations WHERE relkind = 'r' AND oid NOT IN ({members} AND pg_publication_rel.xmin = p.xmin)"
             ))
             .await?;
         ensure!(
             names.is_empty(),
-            "the source's schema has changed: {} is not published",
+            "the source's schema has changed: {} is not published, or has not always been",
             names.join(", ")
         );
         Ok(())
