@@ -43,7 +43,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Snapshots and conflicts in the engine](decisions/engine/engine-isolation.md)
 - [Huge pages on compute](decisions/engine/huge-pages.md)
 - [The commit index keeps the keys of evicted commits](decisions/engine/key-log.md)
-- [A second thread writes a busy shard's sockets](decisions/engine/link-thread.md)
+- [A second thread for a busy shard's sockets](decisions/engine/link-thread.md)
 - [Notifications are a queue in the writer's memory, which sessions read by position](decisions/engine/notifications.md)
 - [Warming a writer that has no predecessor](decisions/engine/prefetch.md)
 - [Short reads that miss the cache](decisions/engine/read-misses.md)

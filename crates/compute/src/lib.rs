@@ -119,7 +119,7 @@ pub struct Options {
     )]
     #[arg(value_parser = clap::value_parser!(u64).range(..=5000))]
     pub wakeup_interval_us: u64,
-    /// When a writers' thread leaves its network I/O to a second one [default: auto on a medium or large node with 4 cores, otherwise never]
+    /// When a writers' thread leaves its network I/O to a second one [default: never]
     #[arg(long, env = "TENURE_LINK_THREAD", value_name = "WHEN", hide = true)]
     pub link_thread: Option<OffloadMode>,
     #[command(flatten)]
@@ -135,7 +135,7 @@ pub fn run(options: Options) -> Result<(), Error> {
         .threads
         .map_or(resources.default_shard_count, NonZeroU16::get);
     let wakeup_interval = Duration::from_micros(options.wakeup_interval_us);
-    let offload_mode = (options.link_thread).unwrap_or(OffloadMode::for_size(options.size));
+    let offload_mode = (options.link_thread).unwrap_or(OffloadMode::Never);
     // The last quarter is for messages in transit, the log's tail and the allocator's overhead.
     let limit_bytes = options.memory.get_limit_bytes();
     let budget = limit_bytes / 8 * 3;

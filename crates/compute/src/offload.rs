@@ -1,11 +1,14 @@
 //! Decides when a shard leaves its sockets and their codec to its link thread.
 //!
 //! That costs each request two more wakeups, so it needs a high rate and a backlog. The backlog then disappears,
-//! and only a lower rate ends it. `journal/decisions/engine/link-thread.md` has the measurements.
+//! and only a lower rate ends it.
+//!
+//! It is off by default: so far it has raised no peak, and it adds a fifth to the CPU of a commit. Use `auto` once the
+//! engine leaves sockets and codec as the largest part of the shard's time.
+//! `journal/decisions/engine/link-thread.md` has the measurements.
 
 use std::time::Duration;
 
-use tenure_protocol::Size;
 use tokio::time::Instant;
 
 /// The load of each window decides for the next.
@@ -15,8 +18,6 @@ const MIN_START_RATE: f64 = 22_000.0;
 const MIN_CONTINUATION_RATE: f64 = 16_000.0;
 /// The mean number of requests in a turn that has any.
 const MIN_START_TURN_LENGTH: usize = 16;
-/// With fewer cores, the link thread would take its time from the shard.
-const MIN_CORE_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum OffloadMode {
@@ -25,16 +26,6 @@ pub enum OffloadMode {
     Always,
     /// In every other window, for tests.
     Alternate,
-}
-
-impl OffloadMode {
-    pub fn for_size(size: Size) -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        match size != Size::Small && core_count >= MIN_CORE_COUNT {
-            true => Self::Auto,
-            false => Self::Never,
-        }
-    }
 }
 
 pub struct OffloadPolicy {

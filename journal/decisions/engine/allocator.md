@@ -41,3 +41,8 @@ commit at saturation, in one run of 6 s. Identical clusters differed by up to 5%
 | `application` at `--zipf 0.7` | 523 | 447 |
 
 So the stacks stay.
+
+## Between threads
+
+With executors and a [link thread](link-thread.md), one thread frees what another allocates. Its stack then fills, and mimalloc links each further block into a list, at a cache miss on both threads.
+So full stacks give a quarter of their blocks to a shared depot, from which empty ones take them. That was chosen from a profile, and has not been timed alone.
