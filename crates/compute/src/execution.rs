@@ -144,7 +144,6 @@ pub fn start_executions(
     // The gateway may not know of a new limit yet.
     let limits = writer.get_limits();
     (requests.iter_mut()).for_each(|(_, request)| limits.limit_timeouts(&mut request.timeouts));
-    engine.prefetch_transactions(&requests);
     let create_host = || DirectHost {
         writer: Rc::clone(writer),
         credits: Rc::clone(credits),
@@ -153,6 +152,7 @@ pub fn start_executions(
     if let Some(batch) = engine.try_start_direct_batch(&mut requests, create_host) {
         tokio::task::spawn_local(batch);
     }
+    engine.prefetch_transactions(&requests);
     let Some(batch) = engine.try_start_worker_batch(&mut requests) else {
         start_batch(writer, credits, engine, requests);
         return;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use smallvec::SmallVec;
 use tenure_protocol::statement::{Execution, Output};
 use tenure_protocol::{Lsn, SqlError};
 use tenure_runtime::task::create_stop_error;
@@ -44,6 +45,8 @@ pub struct DispatchPlan {
     pub descriptor: PlanDescriptor,
     pub is_query: bool,
     pub definition_tree: Option<TreeId>,
+    /// A copy of those in `shared`.
+    pub trees: SmallVec<[TreeId; 8]>,
     /// Chooses its executor.
     pub first_table: Option<TreeId>,
     /// Those of its trees, and of their tables.
@@ -153,6 +156,7 @@ impl Connection {
             descriptor: *plan.get_descriptor(),
             is_query: plan.is_read_only,
             definition_tree: plan.find_definition_tree(),
+            trees: trees[..].into(),
             first_table: tables.first().copied(),
             tree_schemas: trees.iter().filter_map(find_schema).collect(),
             can_prepare_ids: plan.table_use.nested_names.is_empty(),

@@ -43,6 +43,7 @@ impl Database {
     pub fn close(&self) -> ReleasedMemory {
         self.shared.is_closed.set(true);
         self.shared.commit_queue.refuse_all();
+        self.shared.executors.record_stop();
         self.shared.store.is_staging.set(false);
         self.shared.store.cache.borrow_mut().discard_history();
         self.shared.workers.release_worker_databases();

@@ -16,7 +16,6 @@ use tenure_protocol::outcome::RecordOrigin;
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::Request;
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
-use tenure_runtime::locality::prefetch_value;
 use tenure_runtime::task::Interrupt;
 
 pub use self::deallocation::ReleasedMemory;
@@ -141,17 +140,10 @@ impl Database {
     /// Loads the transactions of `requests` into the processor's cache. Each has waited for its client while hundreds of
     /// others ran, and their misses now overlap.
     pub fn prefetch_transactions(&self, requests: &[(SessionId, Request)]) {
-        let mut sessions = self.shared.sessions.borrow_mut();
-        for (session, _) in requests
+        let requests = requests
             .iter()
-            .filter(|it| it.1.state.transaction.is_some())
-        {
-            if let Some(transaction) =
-                (sessions.get_mut(session)).and_then(|it| it.get_idle_transaction())
-            {
-                prefetch_value(transaction);
-            }
-        }
+            .map(|(session, request)| (*session, request));
+        self.shared.prefetch_transactions(requests);
     }
 
     /// Takes all of `requests` if they are many short autocommit reads, and a worker is idle. Their sessions must differ.
@@ -163,8 +155,9 @@ impl Database {
         WorkerBatch::try_start(&self.shared, requests)
     }
 
-    /// Precedes the other ways to run the `requests` of a turn. If the writer has a backlog, it takes out the plain
-    /// statements and sends them to executors. Their sessions must differ. The result must be polled to its end.
+    /// Precedes the other ways to run the `requests` of a turn. If the writer has a backlog, it takes all of them,
+    /// sends the plain statements to executors, and gives the others to the host. Their sessions must differ. The
+    /// result must be polled to its end.
     pub fn try_start_direct_batch<H: RequestHost + 'static>(
         &self,
         requests: &mut Vec<(SessionId, Request)>,
@@ -249,6 +242,7 @@ impl Database {
 
     fn interrupt_session(&self, id: SessionId, interrupt: Interrupt) {
         self.shared.workers.record_interrupt(id, interrupt);
+        self.shared.executors.record_interrupt(id, interrupt);
         let mut sessions = self.shared.sessions.borrow_mut();
         match sessions.get_mut(&id) {
             Some(SessionSlot::Running(task)) => task.control.interrupt(interrupt),

@@ -159,6 +159,7 @@ impl Database {
         }
         self.shared.is_frozen.set(true);
         self.shared.commit_queue.refuse_all();
+        self.shared.executors.record_stop();
         self.shared.get_locks().set_frozen(true);
         self.shared.frozen_head.set(self.shared.store.get_head());
         let mut late_readers = Vec::new();

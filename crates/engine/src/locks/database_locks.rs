@@ -325,6 +325,9 @@ impl Locks {
                     }
                     unwritten_locks.record_table_lock(*tree, lsn);
                 }
+                (LockTarget::Database, LockMode::Exclusive) => {
+                    self.table_changes.record_exclusive_commit(lsn)
+                }
                 _ => {}
             }
             match lock {

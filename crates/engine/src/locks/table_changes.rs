@@ -1,6 +1,6 @@
 //! The last commits of the transactions that had a table to themselves.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,9 @@ pub struct TableChanges {
     /// Its transaction had a `LOCK TABLE` that excludes writes. No statement's snapshot outlasts a handoff.
     #[serde(skip)]
     lock_lsns: RefCell<FxHashMap<TreeId, Lsn>>,
+    /// Like `lock_lsns`, for the exclusive lock on the database.
+    #[serde(skip)]
+    exclusive_lsn: Cell<Lsn>,
     /// It changed existing rows under `ACCESS EXCLUSIVE` or with the table's definition. In PostgreSQL, it would
     /// have waited for the table's readers.
     rewrite_lsns: RefCell<FxHashMap<TreeId, Lsn>>,
@@ -20,6 +23,14 @@ pub struct TableChanges {
 impl TableChanges {
     pub fn record_lock(&self, table: TreeId, lsn: Lsn) {
         self.lock_lsns.borrow_mut().insert(table, lsn);
+    }
+
+    pub fn record_exclusive_commit(&self, lsn: Lsn) {
+        self.exclusive_lsn.set(lsn);
+    }
+
+    pub fn has_exclusive_commit_after(&self, lsn: Lsn) -> bool {
+        self.exclusive_lsn.get() > lsn
     }
 
     pub fn record_rewrite(&self, table: TreeId, lsn: Lsn) {

@@ -370,7 +370,7 @@ impl<'a> RunningRequest<'a> {
         request: &Request,
         index: usize,
     ) -> (StepStart, Result<(), SqlError>) {
-        let (task, step) = (&self.context.task, &request.steps[index]);
+        let task = &self.context.task;
         let start = StepStart {
             was_in_transaction: self.session.transaction.is_some(),
             state: task.environment.state.get(),
@@ -381,11 +381,7 @@ impl<'a> RunningRequest<'a> {
         (task.progress.has_irreversible_effect)
             .set(std::mem::take(&mut self.has_output_of_deferred_work));
         if !start.was_in_transaction {
-            task.environment
-                .set_transaction_time(matches!(step, Step::Begin(_)));
-            if let (Step::Begin(_), Some(next_step)) = (step, request.steps.get(index + 1)) {
-                task.environment.subtract_transaction_age(next_step);
-            }
+            task.environment.start_transaction(&request.steps[index..]);
         }
         (start, result)
     }

@@ -66,6 +66,7 @@ impl WorkerBatch {
         requests: &mut Vec<(SessionId, Request)>,
     ) -> Option<Self> {
         if requests.len() < shared.config.workers?.min_batch_length
+            || shared.config.executors.is_some()
             || requests.iter().any(|it| it.1.state.transaction.is_some())
             || shared.get_locks().read_recorder.is_recording()
         {
@@ -149,7 +150,7 @@ impl WorkerBatch {
     }
 
     fn report_interrupt(&self, session: SessionId, request: &Request) -> Option<Reply> {
-        let interrupt = *self.interrupts.borrow().get(&session)?;
+        let interrupt = self.interrupts.find_interrupt(session)?;
         let task = Task::new(self.shared.task_context.clone(), request.state);
         task.control.interrupt(interrupt);
         Some(Reply {

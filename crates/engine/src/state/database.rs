@@ -6,8 +6,10 @@ use std::rc::{Rc, Weak};
 use rustc_hash::FxHashMap;
 use tenure_pages::{PageStore, Version};
 use tenure_protocol::outcome::RecordOrigin;
+use tenure_protocol::statement::Request;
 use tenure_protocol::statement::{PragmaSet, SchemaId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SessionId};
+use tenure_runtime::locality::prefetch_value;
 use tenure_runtime::memory::Reservation;
 use tenure_transaction::{
     CommitReads, Key, LockMode, NotificationQueue, RemovedRow, RowWrite, TreeId,
@@ -306,6 +308,21 @@ impl DatabaseState {
         StateId {
             writer: self.config.writer,
             sequence: self.last_state_sequence.get(),
+        }
+    }
+
+    /// Starts to load the transactions that `requests` continue into the processor's cache.
+    pub fn prefetch_transactions<'a>(
+        &self,
+        requests: impl Iterator<Item = (SessionId, &'a Request)>,
+    ) {
+        let mut sessions = self.sessions.borrow_mut();
+        for (session, _) in requests.filter(|it| it.1.state.transaction.is_some()) {
+            if let Some(transaction) =
+                (sessions.get_mut(&session)).and_then(|it| it.get_idle_transaction())
+            {
+                prefetch_value(transaction);
+            }
         }
     }
 

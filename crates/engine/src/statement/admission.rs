@@ -2,6 +2,7 @@
 //!
 //! It neither waits nor uses a connection. Any further lock shows while the statement runs.
 
+use tenure_protocol::Lsn;
 use tenure_protocol::statement::Step;
 use tenure_transaction::{LockMode, LockRequest, LockTarget, TableMode, TreeId};
 
@@ -56,6 +57,45 @@ pub fn admit_statement(
     descriptor: &PlanDescriptor,
     tables: &AdmissionTables,
 ) -> Result<(), AttemptFailure> {
+    if let Some(request) = lock_statement(scope, attempts, descriptor, tables)? {
+        return choose_write_snapshot(scope, attempts, descriptor, &request);
+    }
+    let transaction = &*scope.transaction;
+    // A routine may poll with `SKIP LOCKED` again. Only a plain query keeps the snapshot of a missed commit.
+    if transaction.skipping_scans.is_some()
+        && descriptor.may_have_nested_write
+        && !transaction.has_unfinished_query()
+    {
+        try_advance_snapshot(scope);
+    }
+    Ok(())
+}
+
+/// Like [`admit_statement`], for a plain statement whose snapshot was settled while the head was at `head_lsn`.
+pub fn admit_at_snapshot(
+    scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
+    descriptor: &PlanDescriptor,
+    head_lsn: Lsn,
+) -> Result<(), AttemptFailure> {
+    let request = lock_statement(scope, attempts, descriptor, &AdmissionTables::default())?;
+    let changes = &scope.context.get_locks().table_changes;
+    // The lock would have excluded such a commit.
+    match request.is_some_and(|it| {
+        it.mode == LockMode::Exclusive || changes.has_exclusive_commit_after(head_lsn)
+    }) {
+        true => Err(Restart::Stale.into()),
+        false => Ok(()),
+    }
+}
+
+/// Returns the lock on the database that it has taken for a buffered write.
+fn lock_statement(
+    scope: &TransactionScope<'_>,
+    attempts: &Attempts,
+    descriptor: &PlanDescriptor,
+    tables: &AdmissionTables,
+) -> Result<Option<LockRequest>, AttemptFailure> {
     let context = scope.context;
     if descriptor.is_write {
         check_writable(scope)?;
@@ -73,36 +113,18 @@ pub fn admit_statement(
     }
     let transaction = &*scope.transaction;
     if transaction.page_writes.is_some() {
-        return Ok(());
+        return Ok(None);
     } else if needs_page_writes(scope, descriptor) {
         return Err(Restart::PageWrites {
             is_oversized: false,
         }
         .into());
     }
-    match descriptor.find_database_request(transaction.mode, transaction.is_autocommit) {
-        Some(request) => admit_write(scope, attempts, descriptor, tables, request),
-        None => {
-            // A routine may poll with `SKIP LOCKED` again. Only a plain query keeps the snapshot of a missed commit.
-            if transaction.skipping_scans.is_some()
-                && descriptor.may_have_nested_write
-                && !transaction.has_unfinished_query()
-            {
-                try_advance_snapshot(scope);
-            }
-            Ok(())
-        }
-    }
-}
-
-fn admit_write(
-    scope: &mut TransactionScope<'_>,
-    attempts: &Attempts,
-    descriptor: &PlanDescriptor,
-    tables: &AdmissionTables,
-    request: LockRequest,
-) -> Result<(), AttemptFailure> {
-    let context = scope.context;
+    let Some(request) =
+        descriptor.find_database_request(transaction.mode, transaction.is_autocommit)
+    else {
+        return Ok(None);
+    };
     // A migration then has read nothing that the other writers could still change.
     if !scope.transaction.is_autocommit
         && !attempts.had_started_locking
@@ -113,12 +135,24 @@ fn admit_write(
     {
         return Err(Restart::Exclusive.into());
     }
-    let is_exclusive = request.mode == LockMode::Exclusive;
-    if let Some(request) =
-        try_lock_statement(context, request, tables.clause_tables.iter().copied())
-    {
-        return Err(Restart::Wait(request).into());
+    match try_lock_statement(
+        context,
+        request.clone(),
+        tables.clause_tables.iter().copied(),
+    ) {
+        Some(request) => Err(Restart::Wait(request).into()),
+        None => Ok(Some(request)),
     }
+}
+
+/// Follows the lock `request` on the database.
+fn choose_write_snapshot(
+    scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
+    descriptor: &PlanDescriptor,
+    request: &LockRequest,
+) -> Result<(), AttemptFailure> {
+    let (context, is_exclusive) = (scope.context, request.mode == LockMode::Exclusive);
     // A cursor's scan can start long after its snapshot.
     if scope.transaction.is_serializable() && descriptor.has_skipping_clause {
         scope.start_skipping_scans();

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tenure_pages::Snapshot;
 use tenure_protocol::statement::Step;
-use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
+use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
 use tenure_runtime::memory;
 use tenure_runtime::task::Interrupt;
 use tenure_transaction::{ChannelActions, LockPosition, LockTarget, SkippingScans, WriteBuffer};
@@ -20,8 +20,8 @@ use crate::sqlite::{PageLogPosition, SCHEMA_TREE};
 use crate::state::DatabaseState;
 use crate::task::Task;
 use crate::transaction::{
-    AccessOptions, AccessOutcome, Portal, Restart, SkippingState, StatementAccess, Transaction,
-    UndoLogs, UnfetchedWrites, WriteTarget, create_newer_table_error,
+    AccessOptions, AccessOutcome, Portal, ReadRecording, Restart, SkippingState, StatementAccess,
+    Transaction, UndoLogs, UnfetchedWrites, WriteTarget, create_newer_table_error,
 };
 
 /// The limit on a write buffer while its database or node is short of memory.
@@ -267,6 +267,13 @@ impl TransactionScope<'_> {
         }
         let compares_reads =
             !transaction.has_statement_snapshots() && transaction.page_writes.is_none();
+        let can_write_buffer = !transaction.is_read_only && transaction.page_writes.is_none();
+        let recording = match transaction.is_autocommit {
+            true => {
+                ReadRecording::for_autocommit(shared.get_locks(), transaction.isolation, is_query)
+            }
+            false => ReadRecording::for_transaction(transaction.isolation, can_write_buffer),
+        };
         AccessOptions {
             snapshot_lsn,
             durable_lsn: (compares_reads.then(|| shared.store.storage.get_durable_lsn()))
@@ -282,18 +289,8 @@ impl TransactionScope<'_> {
             page_row_position: usize::MAX,
             records_page_rows: transaction.page_writes.is_some()
                 && transaction.portals.iter().any(Portal::locks_rows),
-            // `REPEATABLE READ` needs its reads only if it goes on to write pages.
-            records_reads: match transaction.is_autocommit {
-                true => {
-                    transaction.is_serializable()
-                        && (!is_query || shared.get_locks().read_recorder.is_recording())
-                }
-                false => transaction.isolation != IsolationLevel::ReadCommitted,
-            },
-            records_tables: transaction.isolation == IsolationLevel::ReadCommitted
-                && !transaction.is_autocommit
-                && !transaction.is_read_only
-                && transaction.page_writes.is_none(),
+            records_reads: recording.records_reads,
+            records_tables: recording.records_tables,
             records_check_reads: transaction.is_serializable()
                 && (!transaction.savepoints.is_empty() || transaction.skipping_scans.is_some()),
             omits_routine_reads: false,

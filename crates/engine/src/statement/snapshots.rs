@@ -4,6 +4,9 @@
 //! `SERIALIZABLE` moves to the head while nothing that it has read has changed, which no client can tell
 //! from having started there. A transaction with reads always has a snapshot, from which they are validated.
 
+use std::rc::Rc;
+
+use tenure_pages::{Snapshot, Version};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_transaction::{Read, ReadSet};
 
@@ -69,6 +72,29 @@ pub fn try_advance_snapshot(scope: &mut TransactionScope<'_>) -> bool {
         scope.move_to_head();
     }
     can_advance
+}
+
+/// Gives the transaction `version`, unless that could change the result of an earlier statement. `version` is that of
+/// `head` or of the transaction's own snapshot, as of an earlier time in the step.
+pub fn try_adopt_snapshot(
+    scope: &mut TransactionScope<'_>,
+    version: Version,
+    head: &Rc<Snapshot>,
+) -> bool {
+    let (context, transaction) = (scope.context, &*scope.transaction);
+    match transaction.snapshot.as_ref().map(|it| it.get_version().lsn) {
+        Some(lsn) if lsn == version.lsn => return true,
+        Some(lsn) if lsn > version.lsn || !transaction.is_serializable() => return false,
+        _ if version.lsn != head.get_version().lsn || !are_reads_current(scope) => return false,
+        _ => {}
+    }
+    // A snapshot that outlasts the step can get private pages.
+    scope.transaction.snapshot = Some(match transaction.has_statement_snapshots() {
+        true => head.clone(),
+        false => Snapshot::open(&context.shared.store, version),
+    });
+    (context.task.progress).set_serializable_lsn(scope.transaction.get_serializable_lsn());
+    true
 }
 
 /// Like [`try_advance_snapshot`], for a transaction that cannot go on otherwise.

@@ -78,8 +78,16 @@ impl StatementEnvironment {
         });
     }
 
+    /// Precedes `steps`, whose first one is outside a transaction.
+    pub fn start_transaction(&self, steps: &[Step]) {
+        self.set_transaction_time(matches!(steps, [Step::Begin(_), ..]));
+        if let [Step::Begin(_), first_step, ..] = steps {
+            self.subtract_transaction_age(first_step);
+        }
+    }
+
     /// A gateway holds `BEGIN` until `first_step`, which says for how long.
-    pub fn subtract_transaction_age(&self, first_step: &Step) {
+    fn subtract_transaction_age(&self, first_step: &Step) {
         if let Step::Execute(Execution { settings, .. }) | Step::Describe { settings, .. } =
             first_step
             && let Some(Ok(age_us)) = settings.get(TRANSACTION_AGE_ENTRY).map(str::parse)

@@ -19,7 +19,7 @@ use super::table_reads::create_overwrite_error;
 use super::{
     PageChanges, PageRemovals, PageRowLog, StatementScans, TableReads, create_update_conflict_error,
 };
-use crate::locks::{LockWaiter, RecordingGuard};
+use crate::locks::{LockWaiter, Locks, RecordingGuard};
 use crate::row_state::clause_state::{ClaimId, CursorKeys};
 use crate::sqlite::{
     ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess, WritePosition,
@@ -102,12 +102,37 @@ pub struct AccessOptions {
     pub isolation: IsolationLevel,
 }
 
-impl AccessOptions {
-    /// See [`TreeAccess::must_merge_tree`].
-    pub fn must_merge_tree(&self, buffer: &WriteBuffer, tree: TreeId) -> bool {
-        !self.is_query
-            || self.records_reads
-            || !buffer.view_tree(tree, self.visible_length).is_empty()
+/// The fields of [`AccessOptions`] that decide which of its reads a statement reports.
+#[derive(Clone, Copy)]
+pub struct ReadRecording {
+    pub records_reads: bool,
+    pub records_tables: bool,
+}
+
+impl ReadRecording {
+    pub fn for_autocommit(locks: &Locks, isolation: IsolationLevel, is_query: bool) -> Self {
+        Self {
+            records_reads: isolation == IsolationLevel::Serializable
+                && (!is_query || locks.read_recorder.is_recording()),
+            records_tables: false,
+        }
+    }
+
+    /// `REPEATABLE READ` needs its reads only if it goes on to write pages.
+    pub fn for_transaction(isolation: IsolationLevel, can_write_buffer: bool) -> Self {
+        let is_read_committed = isolation == IsolationLevel::ReadCommitted;
+        Self {
+            records_reads: !is_read_committed,
+            records_tables: is_read_committed && can_write_buffer,
+        }
+    }
+
+    /// Returns whether a trace with these reads suffices for a replay with `options`.
+    pub fn covers_options(self, options: &AccessOptions) -> bool {
+        self.records_reads >= options.records_reads
+            && self.records_tables == options.records_tables
+            && !options.records_check_reads
+            && options.original_lsn.or(options.page_original_lsn).is_none()
     }
 }
 
@@ -645,7 +670,13 @@ impl TreeAccess for StatementAccess<'_> {
     }
 
     fn must_merge_tree(&self, tree: TreeId) -> bool {
-        self.options.must_merge_tree(&self.buffer.borrow(), tree)
+        !self.options.is_query
+            || self.options.records_reads
+            || !(self
+                .buffer
+                .borrow()
+                .view_tree(tree, self.options.visible_length))
+            .is_empty()
     }
 
     fn records_reads(&self) -> bool {

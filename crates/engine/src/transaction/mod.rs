@@ -28,8 +28,8 @@ use tenure_transaction::{
 };
 
 pub use self::access::{
-    AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_clause_mode,
-    get_write_mode,
+    AccessOptions, AccessOutcome, ReadRecording, Restart, StatementAccess, WriteTarget,
+    get_clause_mode, get_write_mode,
 };
 pub use self::checkpoint::{Checkpoint, UndoLogs};
 pub use self::errors::{

@@ -7,21 +7,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use rustc_hash::FxHashMap;
 use tenure_pages::PageProvider;
 use tenure_protocol::SessionId;
+use tenure_protocol::statement::Step;
 use tenure_runtime::task::Interrupt;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
+use super::InterruptLog;
 use super::backlog::BacklogMeter;
 use super::messages::{Job, LoadCounter, WorkerDatabaseSpec, WorkerUsage};
 use super::pool::WorkerHandle;
 use crate::DatabaseConfig;
 use crate::task::{Task, TaskContext};
-
-/// The sessions of a batch have no task in the session table that could be interrupted.
-pub type InterruptLog = RefCell<FxHashMap<SessionId, Interrupt>>;
 
 /// The database's use of one worker.
 #[derive(Default)]
@@ -29,6 +27,8 @@ struct WorkerDatabaseHandle {
     /// `None` while the worker has no worker database that takes new jobs.
     jobs: Option<mpsc::UnboundedSender<Job>>,
     load: LoadCounter,
+    /// The next job takes them along, since the worker has their memory in its processor's cache.
+    finished_steps: Vec<Vec<Step>>,
 }
 
 /// One database's use of one pool, of workers or of executors.
@@ -97,8 +97,18 @@ impl Dispatcher {
 
     /// Makes each worker free its worker database, once the queries on that have ended.
     pub fn release_worker_databases(&self) {
-        (self.worker_databases.borrow_mut().iter_mut())
-            .for_each(|worker_database| worker_database.jobs = None);
+        for worker_database in self.worker_databases.borrow_mut().iter_mut() {
+            (worker_database.jobs, worker_database.finished_steps) = (None, Vec::new());
+        }
+    }
+
+    /// Leaves it to the worker at `index` to free `steps`.
+    pub fn add_finished_steps(&self, index: usize, steps: impl Iterator<Item = Vec<Step>>) {
+        (self.get_worker_databases()[index].finished_steps).extend(steps);
+    }
+
+    pub fn take_finished_steps(&self, index: usize) -> Vec<Vec<Step>> {
+        std::mem::take(&mut self.get_worker_databases()[index].finished_steps)
     }
 
     fn get_worker_databases(&self) -> RefMut<'_, Vec<WorkerDatabaseHandle>> {
@@ -166,15 +176,22 @@ impl Dispatcher {
         log
     }
 
+    fn list_interrupt_logs(&self) -> Vec<Rc<InterruptLog>> {
+        Vec::from_iter(
+            self.interrupt_logs
+                .borrow()
+                .iter()
+                .filter_map(Weak::upgrade),
+        )
+    }
+
     pub fn record_interrupt(&self, session: SessionId, interrupt: Interrupt) {
-        for log in self
-            .interrupt_logs
-            .borrow()
-            .iter()
-            .filter_map(Weak::upgrade)
-        {
-            log.borrow_mut().insert(session, interrupt);
-        }
+        (self.list_interrupt_logs().iter()).for_each(|it| it.record_interrupt(session, interrupt));
+    }
+
+    /// Ends the waits for results, since the database is frozen or closed.
+    pub fn record_stop(&self) {
+        (self.list_interrupt_logs().iter()).for_each(|it| it.record_stop());
     }
 
     pub fn send_job(&self, config: &DatabaseConfig, context: &TaskContext, index: usize, job: Job) {

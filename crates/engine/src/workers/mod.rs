@@ -11,6 +11,7 @@
 //! - `apply` writes a batch of commits to pages on an executor.
 //! - `query` is the request's handle to a query on a worker.
 //! - `dispatcher` chooses the worker, within the database's limit.
+//! - `interrupt_log` keeps the interrupts of requests that are on other threads.
 //! - `pool` is the node's threads.
 //! - `batch` runs short reads on a worker database.
 //! - `database` runs one database's queries on one thread, with `read_only` access.
@@ -22,6 +23,7 @@ mod batch;
 mod database;
 mod dispatcher;
 mod executors;
+mod interrupt_log;
 mod messages;
 mod pool;
 mod query;
@@ -30,12 +32,13 @@ mod statements;
 mod trace;
 
 pub use self::apply::ApplyInput;
-pub use self::dispatcher::{Dispatcher, InterruptLog, receive_reply};
+pub use self::dispatcher::{Dispatcher, receive_reply};
+pub use self::interrupt_log::InterruptLog;
 pub use self::messages::{BatchJob, BatchedReads, Job, Part, PartOptions};
 pub use self::pool::{ExecutorConfig, Worker, WorkerConfig, WorkerPool};
 pub use self::query::WorkerQuery;
 #[cfg(test)]
 pub use self::read_only::NoStorage;
 pub use self::statements::{
-    Refusal, StatementInput, StatementJob, StatementOutput, StatementResult,
+    Refusal, StatementInput, StatementJob, StatementOutput, StatementResult, TransactionInput,
 };

@@ -6,8 +6,10 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use tenure_protocol::{IsolationLevel, Lsn, SqlError};
+use bytes::Bytes;
+use tenure_protocol::{Lsn, SqlError};
 use tenure_runtime::coroutine::record_work;
+use tenure_runtime::locality::prefetch_value;
 use tenure_runtime::task::create_stop_error;
 use tenure_transaction::{
     Key, LockMode, Read, RemovedRow, RowLocation, RowWrite, SortBound, TreeId, TreeSchema,
@@ -19,12 +21,13 @@ use crate::sqlite::{
     ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, TreeAccess, WritePosition,
 };
 use crate::task::Task;
-use crate::transaction::AccessOptions;
+use crate::transaction::ReadRecording;
 
 /// A replay cannot yield. This many calls take the writer's thread about a time slice.
 const MAX_CALL_COUNT: usize = 1024;
 /// The limit on what one statement adds to its buffer.
 const MAX_WRITTEN_SIZE: usize = 64 << 10;
+const MAX_PACKED_SIZE: usize = 4096;
 /// Enough for the write of a row with a few indexes.
 const INITIAL_CALL_CAPACITY: usize = 12;
 
@@ -32,15 +35,12 @@ const INITIAL_CALL_CAPACITY: usize = 12;
 #[derive(Debug, PartialEq, Eq)]
 enum Call {
     Read(Read),
-    CheckRead(Read),
     TableRead(TreeId),
     LockWrittenTable(TreeId),
     LockFoundKey(TreeId, Key, KeyLookup),
     CheckParentKey(TreeId, Key),
-    AbsentKey(TreeId, Key),
-    LockAbsentKeys,
-    /// `is_parent_hidden` has returned false.
-    VisibleParent(TreeId, Key),
+    /// With the calls of `record_absent_key` since the last write.
+    LockAbsentKeys(Vec<(TreeId, Key)>),
     Write(RowWrite),
 }
 
@@ -48,6 +48,30 @@ enum Call {
 pub struct Trace(Vec<Call>);
 
 impl Trace {
+    pub fn prefetch(&self) {
+        prefetch_value(&*self.0);
+    }
+
+    /// Moves small records into one allocation. Each costs the writer's thread a miss in the processor's cache.
+    fn pack_records(&mut self) {
+        let mut records = Vec::from_iter(
+            self.0
+                .iter_mut()
+                .flat_map(|call| match call {
+                    Call::Write(write) => [write.old_record.as_mut(), write.new_record.as_mut()],
+                    _ => [None, None],
+                })
+                .flatten(),
+        );
+        let size = records.iter().map(|it| it.len()).sum();
+        if records.len() > 1 && size <= MAX_PACKED_SIZE {
+            let mut bytes = Vec::with_capacity(size);
+            records.iter().for_each(|it| bytes.extend_from_slice(it));
+            let mut bytes = Bytes::from(bytes);
+            (records.iter_mut()).for_each(|it| **it = bytes.split_to(it.len()));
+        }
+    }
+
     /// Makes the calls on `access`, up to the first whose result differs from the assumed one.
     pub fn replay(
         self,
@@ -59,19 +83,18 @@ impl Trace {
         for call in self.0 {
             match call {
                 Call::Read(read) => access.record_read(read),
-                Call::CheckRead(read) => access.record_check_read(read),
                 Call::TableRead(table) => access.record_table_read(table),
                 Call::LockWrittenTable(table) => access.lock_written_table(table)?,
                 Call::LockFoundKey(tree, key, lookup) => {
                     access.lock_found_key(find_schema(tree)?, key, lookup)?
                 }
                 Call::CheckParentKey(tree, key) => access.check_parent_key(tree, &key)?,
-                Call::AbsentKey(tree, key) => access.record_absent_key(find_schema(tree)?, &key),
-                Call::LockAbsentKeys => access.lock_absent_keys()?,
-                Call::VisibleParent(tree, key) if access.is_parent_hidden(tree, &key)? => {
-                    return Err(create_stop_error());
+                Call::LockAbsentKeys(keys) => {
+                    for (tree, key) in keys {
+                        access.record_absent_key(find_schema(tree)?, &key);
+                    }
+                    access.lock_absent_keys()?
                 }
-                Call::VisibleParent(..) => {}
                 Call::Write(write) => access.write_entry(find_schema(write.tree)?, write)?,
             }
         }
@@ -82,7 +105,8 @@ impl Trace {
 /// The access of a statement on an executor.
 pub struct TraceRecorder<'a> {
     task: &'a Task,
-    options: &'a AccessOptions,
+    is_query: bool,
+    recording: ReadRecording,
     /// Present if the transaction has writes to other trees than these, which `buffer` lacks.
     complete_trees: Option<&'a [TreeId]>,
     buffer: RefCell<WriteBuffer>,
@@ -90,6 +114,7 @@ pub struct TraceRecorder<'a> {
     expected_length: Cell<usize>,
     max_buffer_size: usize,
     calls: RefCell<Vec<Call>>,
+    absent_keys: RefCell<Vec<(TreeId, Key)>>,
     is_refused: Cell<bool>,
 }
 
@@ -97,29 +122,33 @@ impl<'a> TraceRecorder<'a> {
     /// `writes` are the transaction's earlier ones.
     pub fn new(
         task: &'a Task,
-        options: &'a AccessOptions,
+        (is_query, recording): (bool, ReadRecording),
         writes: &[RowWrite],
         complete_trees: Option<&'a [TreeId]>,
     ) -> Self {
         let mut buffer = WriteBuffer::default();
         writes.iter().for_each(|write| buffer.push(write.clone()));
-        let capacity = INITIAL_CALL_CAPACITY * usize::from(!options.is_query);
+        let capacity = INITIAL_CALL_CAPACITY * usize::from(!is_query);
         Self {
             task,
-            options,
+            is_query,
+            recording,
             complete_trees,
             expected_length: Cell::new(buffer.len()),
             max_buffer_size: buffer.get_size() + MAX_WRITTEN_SIZE,
             buffer: RefCell::new(buffer),
             calls: RefCell::new(Vec::with_capacity(capacity)),
+            absent_keys: RefCell::default(),
             is_refused: Cell::new(false),
         }
     }
 
     /// Returns `None` if the statement has needed anything that a trace cannot express.
     pub fn finish(self) -> Option<Trace> {
+        let mut trace = Trace(self.calls.into_inner());
+        trace.pack_records();
         (!self.is_refused.get() && self.buffer.into_inner().len() == self.expected_length.get())
-            .then(|| Trace(self.calls.into_inner()))
+            .then_some(trace)
     }
 
     /// Also stops the statement at its next check for an interrupt.
@@ -148,7 +177,7 @@ impl<'a> TraceRecorder<'a> {
     }
 }
 
-/// Each method is recorded, answered from the options, or refuses the statement.
+/// Each method is recorded, has an answer that [`ReadRecording::covers_options`] checks, or refuses the statement.
 #[deny(clippy::missing_trait_methods)]
 impl TreeAccess for TraceRecorder<'_> {
     fn is_buffered(&self) -> bool {
@@ -163,37 +192,31 @@ impl TreeAccess for TraceRecorder<'_> {
         usize::MAX
     }
 
-    fn is_read_committed(&self) -> bool {
-        self.options.isolation == IsolationLevel::ReadCommitted
-    }
-
     fn must_merge_tree(&self, tree: TreeId) -> bool {
         if self.complete_trees.is_some_and(|it| !it.contains(&tree)) {
             self.refuse_statement();
         }
-        self.options.must_merge_tree(&self.buffer.borrow(), tree)
+        !self.is_query
+            || self.recording.records_reads
+            || !self.buffer.borrow().view_tree(tree, usize::MAX).is_empty()
     }
 
     fn records_reads(&self) -> bool {
-        self.options.records_reads
+        self.recording.records_reads
     }
 
     fn records_tables(&self) -> bool {
-        self.options.records_tables
+        self.recording.records_tables
     }
 
     /// A uniqueness check depends on the last rowid that a write has looked up.
     fn record_read(&self, read: Read) {
-        if (self.options.records_reads || !self.options.is_query) && !self.is_loading_catalog() {
+        if (self.recording.records_reads || !self.is_query) && !self.is_loading_catalog() {
             self.record_call(Call::Read(read));
         }
     }
 
-    fn record_check_read(&self, read: Read) {
-        if self.options.records_check_reads {
-            self.record_call(Call::CheckRead(read));
-        }
-    }
+    fn record_check_read(&self, _: Read) {}
 
     fn record_table_read(&self, table: TreeId) {
         if !self.is_loading_catalog() {
@@ -219,15 +242,19 @@ impl TreeAccess for TraceRecorder<'_> {
     }
 
     fn record_absent_key(&self, tree: &Rc<TreeSchema>, key: &Key) {
-        self.record_call(Call::AbsentKey(tree.id, key.clone()));
+        let mut keys = self.absent_keys.borrow_mut();
+        match keys.len() {
+            ..MAX_CALL_COUNT => keys.push((tree.id, key.clone())),
+            _ => drop(self.refuse_statement()),
+        }
     }
 
     fn lock_absent_keys(&self) -> Result<(), SqlError> {
-        self.grant_call(Call::LockAbsentKeys)
+        self.grant_call(Call::LockAbsentKeys(self.absent_keys.take()))
     }
 
-    fn is_parent_hidden(&self, tree: TreeId, key: &Key) -> Result<bool, SqlError> {
-        (self.grant_call(Call::VisibleParent(tree, key.clone()))).map(|()| false)
+    fn is_parent_hidden(&self, _: TreeId, _: &Key) -> Result<bool, SqlError> {
+        Ok(false)
     }
 
     fn write_entry(&self, _: &TreeSchema, write: RowWrite) -> Result<(), SqlError> {
@@ -236,12 +263,18 @@ impl TreeAccess for TraceRecorder<'_> {
             return Err(self.refuse_statement());
         }
         record_work(size)?;
+        self.absent_keys.borrow_mut().clear();
         self.buffer.borrow_mut().push(write.clone());
         self.expected_length.update(|length| length + 1);
         self.grant_call(Call::Write(write))
     }
 
     // The rest belong to routines, locking clauses and page writes.
+
+    fn is_read_committed(&self) -> bool {
+        self.refuse_statement();
+        false
+    }
 
     fn try_set_snapshot_lsn(&self, _: Lsn) -> bool {
         self.refuse_statement();

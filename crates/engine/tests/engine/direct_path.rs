@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::pin::{Pin, pin};
-use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all};
 use futures::{FutureExt, Stream, StreamExt};
@@ -11,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tenure_engine::{Completion, Database, DatabaseConfig, DirectBatch, HotStatement};
 use tenure_protocol::statement::Request;
-use tenure_protocol::{SessionId, SqlState};
+use tenure_protocol::{IsolationLevel, SessionId, SqlState};
 
 use crate::differential::list_seeds;
 use crate::support::*;
@@ -179,6 +178,37 @@ async fn autocommit_write_whose_read_changes_before_its_commit_returns() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn write_returns_after_a_commit_that_its_lock_on_the_database_would_have_excluded() {
+    let mut executor = ManualExecutor::create().await;
+    let [mut client, mut other] = executor.fixture.connect();
+    client.state.isolation.database = IsolationLevel::ReadCommitted;
+    let sql = "BEGIN;;UPDATE account SET balance = 0 WHERE id > 9";
+    let batch = executor.dispatch(&[(&client, sql)]);
+    executor.run_job().await;
+    (other.query("BEGIN IMMEDIATE;;INSERT INTO account VALUES (10, 1);;COMMIT")).await;
+    batch.await;
+    assert_eq!(executor.take_rows(&mut client), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn statement_returns_after_a_schema_change_or_a_freeze() {
+    for is_frozen in [false, true] {
+        let mut executor = ManualExecutor::create().await;
+        let [mut client, mut other] = executor.fixture.connect();
+        let batch = executor.dispatch(&[(&client, &format!("BEGIN;;{DEPOSIT}"))]);
+        if is_frozen {
+            assert_eq!(executor.get_database().try_freeze(), Ok(Vec::new()));
+        } else {
+            executor.run_job().await;
+            (other.query("CREATE INDEX account_both ON account(balance, id)")).await;
+        }
+        batch.now_or_never().unwrap();
+        assert_eq!(executor.take_rows(&mut client), None);
+        assert_eq!(executor.get_database().get_statistics().lock_count, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn failing_statement_returns_and_its_neighbour_completes() {
     let mut executor = ManualExecutor::create().await;
     let [mut client, mut other] = executor.fixture.connect();
@@ -229,12 +259,11 @@ async fn interrupts_and_timeouts_wait_for_no_executor() {
 
     executor.dispatch(&[(&other, DEPOSIT)]).await;
     assert_eq!(executor.take_rows(&mut other), None);
+    // The wait for an executor could outlast this timeout.
     other.timeouts.statement_ms = 1;
-    let batch = executor.dispatch(&[(&other, DEPOSIT)]);
-    std::thread::sleep(Duration::from_millis(2));
-    batch.await;
-    let error = executor.take_completion(&mut other).unwrap().reply.error;
-    assert_eq!(error.unwrap().state, SqlState::QUERY_CANCELED);
+    let mut requests = vec![create_request(&other, DEPOSIT)];
+    assert!((executor.host.start_batch(database, &mut requests)).is_none());
+    assert_eq!(executor.take_rows(&mut other), None);
     assert_eq!(canceled.query(BALANCE).await, ["100"]);
 }
 

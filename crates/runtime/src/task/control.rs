@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::task::{Context, Poll, Waker};
+use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use tenure_protocol::{SqlError, SqlState};
@@ -152,15 +152,6 @@ impl TaskControl {
                 .filter(|_| self.interrupt.get().is_none_or(|it| it >= level))
                 .unwrap_or_else(create_timeout_error)
         })
-    }
-
-    /// For a wait of several tasks together. It ignores the deadline.
-    pub fn poll_interrupt(&self, context: &Context<'_>) -> Poll<()> {
-        if self.interrupt.get().is_some() {
-            return Poll::Ready(());
-        }
-        self.waker.set(Some(context.waker().clone()));
-        Poll::Pending
     }
 
     /// Awaits `future`, or returns `None` at an interrupt of at least `level`.

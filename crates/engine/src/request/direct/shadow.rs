@@ -21,8 +21,8 @@ pub fn check_output(shared: &DatabaseState, input: &StatementInput, actual: &Sta
     if let Some(expected) = expected {
         shared.shadowed_statement_count.update(|count| count + 1);
         assert_eq!(
-            (&actual.outputs, &actual.trace, actual.counters),
-            (&expected.outputs, &expected.trace, expected.counters),
+            (&actual.outputs, &actual.trace, actual.changes),
+            (&expected.outputs, &expected.trace, expected.changes),
             "an executor and the writer differ at {:?}",
             input.get_execution().sql
         );
@@ -35,7 +35,7 @@ fn repeat_statement(
     input: &StatementInput,
 ) -> Option<StatementOutput> {
     let (snapshot, execution) = (
-        Snapshot::open(&shared.store, input.version),
+        Snapshot::open(&shared.store, input.transaction.version),
         input.get_execution(),
     );
     connection.view.open_transaction_snapshot(&snapshot, false);

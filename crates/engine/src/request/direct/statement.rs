@@ -3,10 +3,11 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tenure_protocol::statement::{Output, Request, SessionState, Step};
+use tenure_pages::{Snapshot, Version};
+use tenure_protocol::statement::{Output, Request, Step};
 use tenure_protocol::{SessionId, SqlError};
 use tenure_runtime::task::{Interrupt, create_stop_error};
-use tenure_transaction::{LockRequest, RowWrite, TableMode, TreeId, WriteBuffer};
+use tenure_transaction::{LockRequest, TableMode};
 
 use crate::Completion;
 use crate::commit::{is_batchable_transaction, is_queue_open, queue_transaction, restore_reads};
@@ -15,7 +16,7 @@ use crate::request::running::{RunningRequest, StepStart};
 use crate::request::step::{create_transaction, finish_transaction_step};
 use crate::sqlite::prepare_ids;
 use crate::state::{DatabaseState, QueuedCommit};
-use crate::statement::admission::{AdmissionTables, admit_statement};
+use crate::statement::admission::admit_at_snapshot;
 use crate::statement::attempts::{AttemptFailure, Attempts};
 use crate::statement::outcome::{AttemptOutcome, PlannedStatement, apply_outcome};
 use crate::statement::preparation::record_schema_read;
@@ -23,7 +24,7 @@ use crate::statement::scope::RequestContext;
 use crate::statement::sequences::{
     enable_sequences, keep_current_values, return_sequence_values, suspend_sequence_use,
 };
-use crate::statement::snapshots::{choose_snapshot, has_inconsistent_reads};
+use crate::statement::snapshots::{has_inconsistent_reads, try_adopt_snapshot};
 use crate::task::PreparedIds;
 use crate::transaction::Restart;
 use crate::workers::{StatementInput, StatementOutput};
@@ -31,24 +32,15 @@ use crate::workers::{StatementInput, StatementOutput};
 /// A request whose last step is running.
 pub struct DirectStatement<'a> {
     request: RunningRequest<'a>,
-    pub plan: Rc<DispatchPlan>,
     attempts: Attempts,
     step_start: StepStart,
-    /// The request has started the session's transaction.
-    has_begin: bool,
     /// The outputs of all steps, once the trace has been replayed.
     outputs: Vec<Output>,
 }
 
 impl<'a> DirectStatement<'a> {
     /// Runs any `BEGIN` of `request`, and starts the step of its statement.
-    pub fn start(
-        shared: &'a DatabaseState,
-        session: SessionId,
-        request: &Request,
-        plan: Rc<DispatchPlan>,
-    ) -> Self {
-        shared.end_transit(session);
+    pub fn start(shared: &'a DatabaseState, session: SessionId, request: &Request) -> Self {
         let mut running = RunningRequest::start_batched(shared, session, request);
         // Nothing can have interrupted these steps, and the replay checks the deadline.
         if let [step @ Step::Begin(mode), _] = &request.steps[..] {
@@ -64,9 +56,7 @@ impl<'a> DirectStatement<'a> {
         Self {
             attempts: Attempts::start(&mut running.get_scope()),
             request: running,
-            plan,
             step_start,
-            has_begin: request.steps.len() > 1,
             outputs: Vec::new(),
         }
     }
@@ -75,59 +65,51 @@ impl<'a> DirectStatement<'a> {
         self.request.get_context()
     }
 
-    pub fn is_autocommit(&self) -> bool {
-        !self.step_start.was_in_transaction
+    /// Gives the transaction `version`, at which the statement runs, and takes the locks that `plan` is known to need.
+    /// `head` was the head at the dispatch.
+    pub fn admit(
+        &mut self,
+        plan: &DispatchPlan,
+        version: Version,
+        head: &Rc<Snapshot>,
+    ) -> Result<(), AttemptFailure> {
+        let scope = &mut self.request.get_scope();
+        if !try_adopt_snapshot(scope, version, head) {
+            return Err(Restart::Stale.into());
+        }
+        admit_at_snapshot(
+            scope,
+            &self.attempts,
+            &plan.descriptor,
+            head.get_version().lsn,
+        )?;
+        let progress = &scope.context.task.progress;
+        progress.is_writing.set(!plan.is_query);
+        if scope.transaction.is_autocommit && plan.is_query {
+            progress.read_trees.replace(Some(plan.trees.to_vec()));
+        }
+        Ok(())
     }
 
-    /// Settles the statement's snapshot, and takes the locks and ids that it is known to need.
-    pub fn admit(&mut self) -> Result<Option<PreparedIds>, AttemptFailure> {
-        let (scope, plan) = (&mut self.request.get_scope(), &*self.plan);
-        let RequestContext { task, session, .. } = scope.context;
-        choose_snapshot(scope)?;
-        let tables = AdmissionTables::default();
-        admit_statement(scope, &self.attempts, &plan.descriptor, &tables)?;
-        task.progress.is_writing.set(!plan.is_query);
+    /// Follows [`Self::admit`].
+    pub fn prepare_ids(
+        &mut self,
+        plan: &DispatchPlan,
+    ) -> Result<Option<Box<PreparedIds>>, AttemptFailure> {
         let Some(demand) = &*plan.id_demand.borrow() else {
             return Ok(None);
         };
+        let scope = &mut self.request.get_scope();
+        let RequestContext { task, session, .. } = scope.context;
         // The ids must follow this lock, as they do when SQLite opens the table first.
         let request = LockRequest::for_table(demand.table, TableMode::RowExclusive);
         if !scope.context.get_locks().try_acquire(*session, &request) {
             return Err(Restart::Wait(request).into());
         }
         enable_sequences(task, *session, scope.get_snapshot().get_version().lsn);
-        Ok(Some(prepare_ids(task, demand).ok_or(Restart::Repeat)?))
-    }
-
-    /// Follows [`Self::admit`], which has returned `ids`.
-    pub fn create_input(&mut self, request: Request, ids: Option<PreparedIds>) -> StatementInput {
-        let (scope, plan) = (&mut self.request.get_scope(), &*self.plan);
-        let (task, options) = (
-            &scope.context.task,
-            scope.create_access_options(plan.is_query),
-        );
-        let (version, transaction) = (scope.get_snapshot().get_version(), &*scope.transaction);
-        if transaction.is_autocommit && plan.is_query && options.records_reads {
-            (task.progress.read_trees).replace(Some(plan.shared.trees.clone()));
-        }
-        let writes = copy_writes(&transaction.buffer, &plan.shared.trees);
-        StatementInput {
-            session: scope.context.session,
-            request,
-            plan_id: plan.id,
-            plan: plan.shared.clone(),
-            version,
-            options,
-            is_autocommit: transaction.is_autocommit,
-            transaction_time_us: task.environment.state.get().transaction_time_us,
-            step_time_us: task.environment.get_step_time_us(),
-            has_other_writes: writes.len() < transaction.buffer.len(),
-            writes,
-            key_checks: (!plan.is_query)
-                .then(|| transaction.deferred_checks.copy_key_checks())
-                .flatten(),
-            ids,
-        }
+        Ok(Some(
+            prepare_ids(task, demand).ok_or(Restart::Repeat)?.into(),
+        ))
     }
 
     /// Returns whether a writer that took over now could give one of the statement's ids again.
@@ -138,12 +120,24 @@ impl<'a> DirectStatement<'a> {
             .is_some_and(|it| it.refresh_unlogged_state(&mut context.get_sequences()))
     }
 
-    /// Adds the executor's run to the transaction. Returns false if the statement must be undone.
-    pub fn replay(&mut self, input: &StatementInput, output: StatementOutput) -> bool {
-        let (scope, plan) = (&mut self.request.get_scope(), &*self.plan);
-        let (task, options) = (&scope.context.task, input.options);
-        if task.check_interrupt().is_err() {
-            return false;
+    /// Adds the executor's run to the transaction, and returns the commit that an autocommit write then needs. After an
+    /// error, the statement must be undone.
+    pub fn replay(
+        &mut self,
+        plan: &DispatchPlan,
+        input: &StatementInput,
+        output: StatementOutput,
+    ) -> Result<Option<Rc<QueuedCommit>>, AttemptFailure> {
+        let scope = &mut self.request.get_scope();
+        let (task, options) = (
+            &scope.context.task,
+            scope.create_access_options(plan.is_query),
+        );
+        task.check_interrupt()?;
+        if options.snapshot_lsn != input.transaction.version.lsn
+            || !input.transaction.recording.covers_options(&options)
+        {
+            return Err(Restart::Repeat.into());
         }
         let (result, access) =
             scope.replay_access(options, |it| output.trace.replay(it, &plan.tree_schemas));
@@ -158,29 +152,22 @@ impl<'a> DirectStatement<'a> {
             access,
             miss: None,
         };
-        if apply_outcome(scope, &self.attempts, Some(statement), outcome).is_err() {
-            return false;
-        }
+        apply_outcome(scope, &self.attempts, Some(statement), outcome)?;
         if let Some(tree) = plan.definition_tree {
             record_schema_read(scope, tree);
         }
         if let Some(checks) = output.key_checks {
             scope.transaction.deferred_checks.set_key_checks(*checks);
         }
-        let (last_insert_rowid, change_count, total_change_count) = output.counters;
-        task.environment.state.update(|state| SessionState {
-            last_insert_rowid,
-            change_count,
-            total_change_count,
-            ..state
-        });
+        (task.environment.state).update(|state| output.changes.apply_to(state));
         self.outputs = output.outputs;
-        true
+        match scope.transaction.is_autocommit {
+            true => self.prepare_commit(),
+            false => Ok(None),
+        }
     }
 
-    /// Follows the replay of an autocommit statement. Returns `None` if it needs no commit, and an error if only the
-    /// ordinary path can end its transaction.
-    pub fn prepare_commit(&mut self) -> Result<Option<Rc<QueuedCommit>>, SqlError> {
+    fn prepare_commit(&mut self) -> Result<Option<Rc<QueuedCommit>>, AttemptFailure> {
         let has_unlogged_id = self.has_unlogged_id();
         let scope = &mut self.request.get_scope();
         let (context, changes) = (scope.context, scope.transaction.buffer.iter_changes());
@@ -192,7 +179,7 @@ impl<'a> DirectStatement<'a> {
             || !is_queue_open(context.shared)
             || !is_batchable_transaction(scope.transaction)
         {
-            return Err(create_stop_error());
+            return Err(Restart::Repeat.into());
         }
         Ok(Some(queue_transaction(
             context.shared,
@@ -203,27 +190,29 @@ impl<'a> DirectStatement<'a> {
         )))
     }
 
-    /// Follows the queue's decision on the result of [`Self::prepare_commit`].
+    /// Follows the queue's decision on the result of [`Self::replay`].
     pub fn leave_queue(&mut self, commit: &QueuedCommit) {
         restore_reads(self.request.get_transaction(), commit);
     }
 
-    /// Follows the replay, and the commit of an autocommit write. `step` is the statement's.
-    pub fn complete(&mut self, step: &Step) -> Completion {
+    /// Follows the replay, and the commit of an autocommit write.
+    pub fn complete(&mut self, request: &Request) -> Completion {
         let scope = &mut self.request.get_scope();
         keep_current_values(scope.context);
         if !scope.transaction.is_autocommit {
             finish_transaction_step(scope);
         }
-        let result = self.request.finish_step(step, self.step_start, Ok(()));
+        let result = self
+            .request
+            .finish_step(get_last_step(request), self.step_start, Ok(()));
         (self.request).finish(result.map(|_| None), std::mem::take(&mut self.outputs))
     }
 
-    /// Undoes the statement of `step`. Returns `None` if the request has had no effect, and must start again.
+    /// Undoes the statement. Returns `None` if the request has had no effect, and must start again.
     /// Otherwise an interrupt or `error` has ended it. The next start takes the same ids if `are_ids_valid`.
     pub fn undo(
         &mut self,
-        step: &Step,
+        request: &Request,
         error: Option<SqlError>,
         are_ids_valid: bool,
     ) -> Option<Completion> {
@@ -239,13 +228,13 @@ impl<'a> DirectStatement<'a> {
         finish_transaction_step(scope);
         let Some(error) = error else {
             context.get_locks().release_statement_locks(context.session);
-            if self.has_begin || self.is_autocommit() {
+            if request.state.transaction.is_none() {
                 self.request.end_transaction();
             }
             self.request.mark_finished();
             return None;
         };
-        let step_index = usize::from(self.has_begin);
+        let (step, step_index) = (get_last_step(request), request.steps.len() - 1);
         let result = self.request.finish_step(step, self.step_start, Err(error));
         let outputs = vec![Output::Done { row_count: 0 }; step_index];
         Some(
@@ -255,8 +244,6 @@ impl<'a> DirectStatement<'a> {
     }
 }
 
-/// Returns the writes to `trees`, in their order.
-fn copy_writes(buffer: &WriteBuffer, trees: &[TreeId]) -> Vec<RowWrite> {
-    let writes = buffer.get_writes().iter();
-    Vec::from_iter(writes.filter(|it| trees.contains(&it.tree)).cloned())
+fn get_last_step(request: &Request) -> &Step {
+    (request.steps.last()).expect("a selected request has a statement")
 }
