@@ -58,7 +58,9 @@ use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Duration;
 
 use tenure_engine::{DatabaseConfig, ExecutorConfig, NodeMemory, WorkerConfig, WorkerPool};
-use tenure_node::{MemoryOptions, Node, NodeOptions, build_runtime, spawn_shard};
+use tenure_node::{
+    MemoryOptions, Node, NodeOptions, build_runtime, spawn_shard, spawn_shard_without_io,
+};
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::{Role, Size};
 use tokio::sync::mpsc;
@@ -203,7 +205,7 @@ pub fn run(options: Options) -> Result<(), Error> {
                 let heartbeat = Heartbeat::default();
                 heartbeats.push(heartbeat.clone());
                 thread_names.push(format!("{kind}-{index}"));
-                spawn_shard(format!("{kind}-{index}"), move || async move {
+                spawn_shard_without_io(format!("{kind}-{index}"), move || async move {
                     tokio::task::spawn_local(heartbeat.run(CHECK_INTERVAL));
                     match has_low_priority {
                         true => worker.run_queries().await,

@@ -35,7 +35,7 @@ pub use node::{LoadSource, Node, NodeListener, NodeState, SyncTimer};
 pub use operator::{Notice, OperatorChannel};
 pub use options::{NodeError, NodeOptions, NodeTls, SUPERVISOR_PID_VARIABLE};
 pub use scram::{SCRAM_ITERATION_COUNT, derive_verifier};
-pub use shard::{build_runtime, defer_next_poll, spawn_shard};
+pub use shard::{build_runtime, defer_next_poll, spawn_shard, spawn_shard_without_io};
 pub use sockets::{NodeSockets, register_listener};
 pub use text_file::{SecretFileError, read_secret_file, read_text_file};
 pub use tls::{TlsError, TlsOptions};

@@ -38,6 +38,27 @@ pub fn spawn_shard<F: Future<Output = ()>>(
     name: String,
     start: impl FnOnce() -> F + Send + 'static,
 ) -> Result<JoinHandle<()>, NodeError> {
+    spawn_runtime_thread(name, build_runtime, start)
+}
+
+/// Like [`spawn_shard`], for a future that uses no socket. While that thread is busy, waking it needs no system call.
+pub fn spawn_shard_without_io<F: Future<Output = ()>>(
+    name: String,
+    start: impl FnOnce() -> F + Send + 'static,
+) -> Result<JoinHandle<()>, NodeError> {
+    let build_runtime = || {
+        (Builder::new_current_thread().enable_time())
+            .build_local(LocalOptions::default())
+            .map_err(NodeError::Runtime)
+    };
+    spawn_runtime_thread(name, build_runtime, start)
+}
+
+fn spawn_runtime_thread<F: Future<Output = ()>>(
+    name: String,
+    build_runtime: fn() -> Result<LocalRuntime, NodeError>,
+    start: impl FnOnce() -> F + Send + 'static,
+) -> Result<JoinHandle<()>, NodeError> {
     let (error_sender, error_receiver) = std::sync::mpsc::channel();
     let run_shard = move || match build_runtime() {
         Ok(runtime) => {

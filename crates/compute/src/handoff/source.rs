@@ -28,6 +28,7 @@ const STAGES: &[Stage] = &[
     Stage::Pages {
         end_count: usize::MAX,
     },
+    Stage::AwaitExecutors,
     Stage::AwaitStatements,
 ];
 
@@ -37,6 +38,7 @@ enum Stage {
     Pages { end_count: usize },
     Statements,
     Snapshots,
+    AwaitExecutors,
     AwaitStatements,
 }
 
@@ -100,9 +102,17 @@ impl EngineSource {
                 Stage::Statements => Some(self.list_statements()),
                 Stage::Snapshots if self.transactions.is_caught_up() => None,
                 Stage::Snapshots => self.take_transactions(),
+                Stage::AwaitExecutors => (self.format == TransferFormat::Current
+                    && self.engine.has_active_executors())
+                .then_some(StatePart::AwaitExecutors),
                 Stage::AwaitStatements => Some(StatePart::AwaitStatements),
             };
-            if part.is_none() || matches!(stage, Stage::Statements | Stage::AwaitStatements) {
+            if part.is_none()
+                || matches!(
+                    stage,
+                    Stage::Statements | Stage::AwaitExecutors | Stage::AwaitStatements
+                )
+            {
                 self.remaining_stages = later_stages;
             }
             if part.is_some() {

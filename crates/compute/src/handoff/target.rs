@@ -96,6 +96,10 @@ impl FeedTarget for EngineTarget {
                     (engine.prepare_statements(statements, connection_count as usize)).await
                 });
             }
+            StatePart::AwaitExecutors => {
+                self.preparation.join_next().await;
+                engine.prepare_executors().await;
+            }
             StatePart::AwaitStatements => {
                 self.preparation.join_next().await;
                 engine.wait_for_staged_commits().await;

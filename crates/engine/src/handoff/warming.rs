@@ -4,12 +4,13 @@
 //! [`Database::skip_to`], and takes pages that the old writer copied at the candidate's head.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::{FutureExt, StreamExt, stream};
 use hashlink::LinkedHashSet;
-use tenure_pages::PageMiss;
+use tenure_pages::{PageMiss, Snapshot};
 use tenure_protocol::Lsn;
 use tenure_protocol::page::{PAGE_SIZE, PageImage, PageNumber};
 use tenure_protocol::record::Record;
@@ -17,11 +18,14 @@ use tenure_protocol::schema_pages::SchemaReferences;
 use tenure_protocol::statement::{PragmaSet, SessionState};
 use tenure_sql::Translation;
 use tokio::sync::mpsc::unbounded_channel;
+use tokio::sync::oneshot;
 use tokio::task::yield_now;
+use tokio::time::timeout;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, SharedPlan};
 use crate::state::SessionSlot;
 use crate::task::Task;
+use crate::workers::{Job, WarmingJob};
 use crate::{Database, EngineError, HotStatement};
 
 /// How many statements each connection compiles ahead. A further one is used only while requests wait
@@ -31,6 +35,10 @@ const WARM_STATEMENT_COUNTS: [usize; 6] = [usize::MAX, 128, 16, 16, 16, 16];
 const MIN_BACKGROUND_STATEMENT_COUNT: usize = 64;
 /// Each yield lets the candidate install the pages that have arrived.
 const STATEMENTS_PER_YIELD: usize = 8;
+/// This many of the hottest plans go to every executor, since their statements overflow the queue of one.
+const COMMON_PLAN_COUNT: usize = 128;
+/// Several times what an idle executor needs for its share of a full plan cache.
+const EXECUTOR_WARMING_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_SCHEMA_PAGE_COUNT: usize = 512;
 const MAX_SCHEMA_TREE_DEPTH: usize = 3;
 
@@ -214,6 +222,81 @@ impl Database {
             self.compile_statements(connection, statements, async || None)
                 .await;
         }
+    }
+
+    /// Follows [`Self::prepare_statements`], if the load needs executors. Each parses the schema and compiles the plans
+    /// that it is likely to get.
+    pub async fn prepare_executors(&self) {
+        let (shared, executors) = (&self.shared, &self.shared.executors);
+        if executors.count_executors() == 0 {
+            return;
+        }
+        let prepare = async {
+            let pages = loop {
+                match shared.store.share_pages() {
+                    Some(pages) => break pages,
+                    None => yield_now().await,
+                }
+            };
+            let snapshot = Snapshot::open_at_head(&shared.store);
+            let send_job = |(index, plans)| {
+                let (completion, receiver) = oneshot::channel();
+                let job = Job::Warming(Box::new(WarmingJob {
+                    plans,
+                    version: snapshot.get_version(),
+                    pages: pages.clone(),
+                    completion,
+                }));
+                executors.send_job(&shared.config, &shared.task_context, index, job);
+                receiver
+            };
+            join_all(
+                self.distribute_hot_plans()
+                    .into_iter()
+                    .enumerate()
+                    .map(send_job),
+            )
+            .await
+        };
+        let _ = timeout(EXECUTOR_WARMING_TIMEOUT, prepare).await;
+    }
+
+    /// Returns the plans of each executor, the hottest first.
+    fn distribute_hot_plans(&self) -> Vec<Vec<(u64, Arc<SharedPlan>)>> {
+        let (executors, state) = (&self.shared.executors, SessionState::default());
+        let Some(mut connection) = self.shared.take_idle_connection(state.pragmas) else {
+            return Vec::new();
+        };
+        connection.view.open_snapshot();
+        let mut plans_by_executor = vec![Vec::new(); executors.count_executors()];
+        let statements = Vec::from_iter(connection.iter_hot_statements().cloned());
+        // Each lookup makes its plan the most recently used.
+        for (
+            rank,
+            HotStatement {
+                sql,
+                parameter_types,
+            },
+        ) in statements.iter().enumerate().rev()
+        {
+            let plan =
+                connection.find_cached_plan(&state, sql, parameter_types, &Default::default());
+            let Some(plan) = plan
+                .as_ref()
+                .and_then(|it| connection.get_dispatch_plan(it))
+            else {
+                continue;
+            };
+            let table = plan.first_table.filter(|_| rank >= COMMON_PLAN_COUNT);
+            for (index, plans) in plans_by_executor.iter_mut().enumerate() {
+                if table.is_none_or(|it| executors.choose_executor(it) == index) {
+                    plans.push((plan.id, plan.shared.clone()));
+                }
+            }
+        }
+        self.shared.return_connection(connection);
+        plans_by_executor.iter_mut().for_each(|it| it.reverse());
+        plans_by_executor
     }
 
     /// Compiles `statement` on an idle connection, unless that would wait. Tests use it to reach the direct path.

@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::apply::ApplyJob;
 use super::statements::StatementJob;
+use super::warming::WarmingJob;
 use crate::DatabaseConfig;
 use crate::connection::{Connection, Plan};
 use crate::task::{SharedBudgets, StepInputs, Task};
@@ -47,6 +48,7 @@ pub enum Job {
     Batch(Box<BatchJob>),
     Apply(Box<ApplyJob>),
     Statements(Box<StatementJob>),
+    Warming(Box<WarmingJob>),
 }
 
 type PlanExecutor = fn(&Connection, &Task, &Rc<Plan>, &Execution) -> Result<Vec<Output>, SqlError>;

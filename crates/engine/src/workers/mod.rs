@@ -7,6 +7,7 @@
 //! *Executors* are a second pool of such threads. They have the writers' priority, and get only short jobs.
 //!
 //! - `statements` runs short statements on an executor, and `trace` records what they do to their transactions.
+//! - `warming` compiles plans on the executors of a handoff's candidate.
 //! - `backlog` decides when a writer uses its executors, and `executors` chooses among them.
 //! - `apply` writes a batch of commits to pages on an executor.
 //! - `query` is the request's handle to a query on a worker.
@@ -30,6 +31,7 @@ mod query;
 mod read_only;
 mod statements;
 mod trace;
+mod warming;
 
 pub use self::apply::ApplyInput;
 pub use self::dispatcher::{Dispatcher, receive_reply};
@@ -42,3 +44,4 @@ pub use self::read_only::NoStorage;
 pub use self::statements::{
     Refusal, StatementInput, StatementJob, StatementOutput, StatementResult, TransactionInput,
 };
+pub use self::warming::WarmingJob;

@@ -138,6 +138,7 @@ fn receive_jobs(mut spec: WorkerDatabaseSpec) -> impl Stream<Item = LocalBoxFutu
         Job::Query(job) => database.clone().run_query(job).boxed_local(),
         Job::Batch(job) => database.clone().run_batch(job).boxed_local(),
         Job::Statements(job) => database.clone().run_statements(job).boxed_local(),
+        Job::Warming(job) => database.clone().run_warming(job).boxed_local(),
         Job::Apply(job) => database.clone().run_apply(job).boxed_local(),
     })
 }

@@ -391,3 +391,24 @@ async fn seeded_executors_lose_no_update_and_repeat_no_id() {
         assert!(statistics.executor_statement_count > 200, "{statistics:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn warmed_executor_reads_no_schema_for_its_first_statement() {
+    for is_warmed in [false, true] {
+        let mut executor = ManualExecutor::create().await;
+        let database = executor.get_database().clone();
+        if is_warmed {
+            futures::join!(database.prepare_executors(), executor.run_job());
+        }
+        let ([mut client], mut hit_counts) = (executor.fixture.connect(), Vec::new());
+        for _ in 0..2 {
+            let initial_count = database.get_statistics().hit_count;
+            let batch = executor.dispatch(&[(&client, BALANCE)]);
+            executor.run_job().await;
+            hit_counts.push(database.get_statistics().hit_count - initial_count);
+            batch.await;
+            assert_eq!(executor.take_rows(&mut client).unwrap(), ["100"]);
+        }
+        assert_eq!(hit_counts[0] == hit_counts[1], is_warmed, "{hit_counts:?}");
+    }
+}
