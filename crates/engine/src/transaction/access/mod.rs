@@ -1,25 +1,27 @@
 //! Connects the cursors of one running statement to its transaction's buffer, reads and locks.
 
+mod clause_locks;
+mod key_locks;
+mod options;
+
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use tenure_protocol::{ErrorOrigin, IsolationLevel, Lsn, SessionId, SqlError, SqlState};
-use tenure_runtime::coroutine::{block_on, record_work};
+use tenure_runtime::coroutine::record_work;
 use tenure_runtime::memory::{MIN_RESERVED_SIZE, Reservation};
 use tenure_runtime::task::create_stop_error;
-use tenure_sql::{LockStrength, WaitPolicy};
+use tenure_sql::LockStrength;
 use tenure_transaction::{
-    Key, KeyRange, LockMode, LockRequest, Read, ReadSet, RemovedRow, RowLocation, RowWrite,
-    SortBound, TableMode, TreeId, TreeSchema, WriteBuffer,
+    Key, KeyRange, LockMode, LockRequest, Read, RemovedRow, RowLocation, RowWrite, SortBound,
+    TableMode, TreeId, TreeSchema, WriteBuffer,
 };
 
+pub use self::options::{AccessOptions, AccessOutcome, ReadRecording, Restart, WriteTarget};
 use super::table_reads::create_overwrite_error;
-use super::{
-    PageChanges, PageRemovals, PageRowLog, StatementScans, TableReads, create_update_conflict_error,
-};
-use crate::locks::{LockWaiter, Locks, RecordingGuard};
+use super::{PageChanges, PageRowLog, TableReads, create_update_conflict_error};
+use crate::locks::LockWaiter;
 use crate::row_state::clause_state::{ClaimId, CursorKeys};
 use crate::sqlite::{
     ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess, WritePosition,
@@ -29,142 +31,6 @@ use crate::task::Task;
 /// The cost of a lock and a buffer entry, in the unit of [`record_work`].
 const WRITE_COST: usize = 2048;
 const MAX_LOOKUP_COUNT: usize = 16;
-
-/// Why an attempt of a statement must be undone, and what precedes the next one.
-pub enum Restart {
-    Wait(LockRequest),
-    /// A commit after its snapshot has changed a key that it has locked.
-    Stale,
-    /// Like `Stale`, for a predicted lock beside unfinished portals. See `cursor/snapshots.rs`.
-    StaleBesidePortals,
-    /// Like `Stale`, for a snapshot that cannot advance. See `statement/latest_snapshot_retry.rs`.
-    RunAtHead {
-        /// It has met a changed unique key or a new child, and not a change of a row that it writes.
-        is_constraint_check: bool,
-    },
-    /// It already has what it lacked.
-    Repeat,
-    /// A freeze has suspended it in the queue of `request`, which excludes all writers of a table or of the database.
-    ContinueWait {
-        request: LockRequest,
-        may_change_schema: bool,
-    },
-    /// It needs the exclusive lock on the database.
-    Exclusive,
-    /// It must write pages, because its buffer is full or else cannot hold its kind of change.
-    PageWrites {
-        is_oversized: bool,
-    },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum WriteTarget {
-    /// A buffer that would exceed `max_size` bytes causes [`Restart::PageWrites`].
-    Buffer {
-        max_size: usize,
-    },
-    Pages,
-}
-
-#[derive(Clone, Copy)]
-pub struct AccessOptions {
-    pub snapshot_lsn: Lsn,
-    /// Set if it is below `snapshot_lsn`, and the statement's reads show whether it depends on a later commit.
-    pub durable_lsn: Option<Lsn>,
-    /// The snapshot LSN of a `REPEATABLE READ` transaction whose statement runs at a newer snapshot.
-    pub original_lsn: Option<Lsn>,
-    /// See [`PageChanges::original_lsn`](super::PageChanges::original_lsn).
-    pub page_original_lsn: Option<Lsn>,
-    pub write_target: WriteTarget,
-    /// How many writes of the buffer the statement sees.
-    pub visible_length: usize,
-    /// How many entries of the transaction's [`PageRowLog`] the statement sees.
-    pub page_row_position: usize,
-    /// The transaction has a locking cursor.
-    pub records_page_rows: bool,
-    pub records_reads: bool,
-    /// The reads of volatile routines, which have snapshots of their own, are not recorded.
-    pub omits_routine_reads: bool,
-    /// Whether to fill [`AccessOutcome::read_tables`].
-    pub records_tables: bool,
-    /// Whether to fill [`AccessOutcome::check_reads`].
-    pub records_check_reads: bool,
-    /// False for a statement that looks a sequence up there, since sequences are outside transactions.
-    pub records_catalog_use: bool,
-    /// Only a query's own reads of `sqlite_schema` are part of its result.
-    pub is_query: bool,
-    /// False once the client may have some of its rows.
-    pub can_restart: bool,
-    /// A restart gets a newer snapshot, so a stale attempt goes on to collect its other locks.
-    pub can_refresh: bool,
-    /// The calls come from a trace, outside a coroutine, so none can wait.
-    pub is_replay: bool,
-    pub isolation: IsolationLevel,
-}
-
-/// The fields of [`AccessOptions`] that decide which of its reads a statement reports.
-#[derive(Clone, Copy)]
-pub struct ReadRecording {
-    pub records_reads: bool,
-    pub records_tables: bool,
-}
-
-impl ReadRecording {
-    pub fn for_autocommit(locks: &Locks, isolation: IsolationLevel, is_query: bool) -> Self {
-        Self {
-            records_reads: isolation == IsolationLevel::Serializable
-                && (!is_query || locks.read_recorder.is_recording()),
-            records_tables: false,
-        }
-    }
-
-    /// `REPEATABLE READ` needs its reads only if it goes on to write pages.
-    pub fn for_transaction(isolation: IsolationLevel, can_write_buffer: bool) -> Self {
-        let is_read_committed = isolation == IsolationLevel::ReadCommitted;
-        Self {
-            records_reads: !is_read_committed,
-            records_tables: is_read_committed && can_write_buffer,
-        }
-    }
-
-    /// Returns whether a trace with these reads suffices for a replay with `options`.
-    pub fn covers_options(self, options: &AccessOptions) -> bool {
-        self.records_reads >= options.records_reads
-            && self.records_tables == options.records_tables
-            && !options.records_check_reads
-            && options.original_lsn.or(options.page_original_lsn).is_none()
-    }
-}
-
-#[derive(Default)]
-pub struct AccessOutcome {
-    pub restart: Option<Restart>,
-    pub reads: ReadSet,
-    pub read_tables: TableReads,
-    pub check_reads: Vec<Read>,
-    /// Empty unless the transaction is serializable.
-    pub skipping_scans: StatementScans,
-    /// Present with `skipping_scans`.
-    pub recording_guard: Option<RecordingGuard>,
-    /// Beyond `reads`, it may depend on a commit after [`AccessOptions::durable_lsn`].
-    pub has_undurable_dependency: bool,
-    /// A foreign key check has found a row that has changed since a snapshot which cannot advance.
-    pub has_found_outdated_row: bool,
-    /// A constraint check has found a row that is newer than [`AccessOptions::original_lsn`].
-    pub has_found_newer_row: bool,
-    /// It has removed a key that may have gained a child since [`AccessOptions::original_lsn`].
-    pub has_newer_child: bool,
-    /// It has inserted a key that a commit after [`AccessOptions::original_lsn`] has freed.
-    pub has_reused_key: bool,
-    /// The tables that it has read although they have changed since [`AccessOptions::page_original_lsn`].
-    pub newer_tables: Vec<TreeId>,
-    /// See [`PageChanges::newer_copies`].
-    pub newer_copies: Vec<TreeId>,
-    /// Empty unless the statement writes pages.
-    pub written_trees: BTreeSet<TreeId>,
-    pub page_removals: PageRemovals,
-    pub page_rows: PageRowLog,
-}
 
 pub struct StatementAccess<'a> {
     task: &'a Task,
@@ -272,184 +138,6 @@ impl<'a> StatementAccess<'a> {
         }
     }
 
-    /// A short attempt ends, and waits without its connection. A long one would otherwise repeat its work
-    /// for each lock that it meets.
-    fn wait_for_lock(&self, request: LockRequest) -> Result<(), SqlError> {
-        let time_slice = self.task.context.cpu_share.time_slice;
-        let is_short = self.options.is_replay
-            || self.task.usage.cpu_time.get() - self.initial_cpu_time < time_slice;
-        // A stale attempt may not need the lock at a newer snapshot, and page writes delay the holder's commit.
-        if self.options.can_restart
-            && (is_short || !self.is_buffered() || self.outcome.borrow().restart.is_some())
-        {
-            return Err(self.stop_for(Restart::Wait(request)));
-        }
-        block_on(self.waiter.acquire(self.task, &request))?.map_err(|error| {
-            // Once the attempt is undone, releasing its locks may end the deadlock.
-            match error.state == SqlState::DEADLOCK_DETECTED && self.options.can_restart {
-                true => self.stop_for(Restart::Wait(request)),
-                false => error,
-            }
-        })
-    }
-
-    /// For a statement that writes pages, beside which no other transaction can take a lock.
-    fn wait_until_available(&self, request: LockRequest) -> Result<(), SqlError> {
-        let locks = &self.task.context.locks;
-        match locks.has_other_writer(self.session) && !locks.is_available(self.session, &request) {
-            true => self.wait_for_lock(request),
-            false => Ok(()),
-        }
-    }
-
-    /// Returns whether `REPEATABLE READ` has met a changed row, so that no wait could help.
-    fn must_fail_at(&self, tree: TreeId, key: &Key, mode: LockMode) -> bool {
-        let mode = match mode {
-            LockMode::Insert | LockMode::DuplicateCheck => return false,
-            LockMode::Delete => LockMode::Write,
-            _ => mode,
-        };
-        // A handoff must not end a wait.
-        self.options.isolation == IsolationLevel::RepeatableRead
-            && !self.options.can_refresh
-            && !self.task.context.locks.is_waiting(self.session)
-            && self.is_stale(tree, key, mode, self.snapshot_lsn.get())
-    }
-
-    /// Returns whether a commit after the snapshot conflicts with the lock.
-    fn acquire_key_lock(
-        &self,
-        tree: &TreeSchema,
-        key: Key,
-        mode: LockMode,
-    ) -> Result<bool, SqlError> {
-        let locks = &self.task.context.locks;
-        let request = LockRequest::for_key(tree.table, tree.id, key.clone(), mode);
-        if !locks.try_acquire(self.session, &request) && !self.must_fail_at(tree.id, &key, mode) {
-            let position = locks.get_position(self.session);
-            self.wait_for_lock(request)?;
-            // The next attempt may find a duplicate. As after a short one, it then has no lock that delays other inserts.
-            if mode == LockMode::Insert
-                && self.options.can_restart
-                && self.is_stale(tree.id, &key, mode, self.snapshot_lsn.get())
-            {
-                locks.release_after(self.session, position);
-            }
-        }
-        locks
-            .check_memory(self.session)
-            .map_err(|error| self.handle_memory_error(error))?;
-        self.check_durability(tree.id, &key, mode);
-        self.require_commits_of_holders(tree, &key, mode);
-        let mode = match mode {
-            // A duplicate is none if a later commit has deleted it.
-            LockMode::DuplicateCheck if self.options.can_refresh => LockMode::KeyShare,
-            // A conflict clause must not act on a row whose newest version it cannot see.
-            LockMode::DuplicateCheck => LockMode::Write,
-            _ => mode,
-        };
-        Ok(self.is_stale(tree.id, &key, mode, self.snapshot_lsn.get()))
-    }
-
-    /// Follows a lock on `key`. The routines that run under it must see what its earlier holders have committed.
-    fn require_commits_of_holders(&self, tree: &TreeSchema, key: &Key, mode: LockMode) {
-        if !self.is_read_committed() || matches!(mode, LockMode::Insert | LockMode::DuplicateCheck)
-        {
-            return;
-        }
-        let (locks, snapshot_lsn) = (&self.task.context.locks, self.snapshot_lsn.get());
-        // The commit index has the holders of `KeyShare`.
-        let lsn = match mode == LockMode::Exclusive
-            && self.is_stale(tree.id, key, LockMode::Delete, snapshot_lsn)
-        {
-            true => Some(Lsn(snapshot_lsn.0 + 1)),
-            false => None,
-        };
-        let lsn =
-            lsn.max((locks.unwritten_locks.borrow()).find_lsn(tree.table, tree.id, key, mode));
-        if let Some(lsn) = lsn {
-            let required_lsn = &mut self.task.environment.nested.borrow_mut().required_lsn;
-            *required_lsn = lsn.max(*required_lsn);
-        }
-    }
-
-    fn lock_key(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
-        self.check_original_snapshot(tree.id, &key, mode)?;
-        if !self.acquire_key_lock(tree, key.clone(), mode)? {
-            return Ok(());
-        }
-        let is_constraint_check = match mode {
-            LockMode::Insert | LockMode::DuplicateCheck => true,
-            // If the row itself is unchanged, it has a new child.
-            LockMode::Delete => {
-                !self.is_stale(tree.id, &key, LockMode::Write, self.snapshot_lsn.get())
-            }
-            _ => false,
-        };
-        self.handle_changed_key(is_constraint_check)
-    }
-
-    fn handle_changed_key(&self, is_constraint_check: bool) -> Result<(), SqlError> {
-        match self.options.can_refresh {
-            true => self.mark_stale(),
-            false => Err(self.stop_for(Restart::RunAtHead {
-                is_constraint_check,
-            })),
-        }
-    }
-
-    fn has_written_pages(&self, tree: TreeId) -> bool {
-        (self.page_changes).is_some_and(|it| it.written_trees.contains(&tree))
-            || self.outcome.borrow().written_trees.contains(&tree)
-    }
-
-    fn is_stale(&self, tree: TreeId, key: &Key, mode: LockMode, since: Lsn) -> bool {
-        (self.task.context.locks.commits.borrow()).is_stale(tree, key, mode, since)
-    }
-
-    /// A lock replaces the read of its key, and a delete's lock also that of the rows which refer to it.
-    fn check_durability(&self, tree: TreeId, key: &Key, mode: LockMode) {
-        if let Some(lsn) = self.options.durable_lsn
-            && (mode == LockMode::Delete || self.is_stale(tree, key, LockMode::Write, lsn))
-        {
-            self.outcome.borrow_mut().has_undurable_dependency = true;
-        }
-    }
-
-    /// Precedes a lock on `key`. Fails if that is for a row which differs at the original snapshot.
-    fn check_original_snapshot(
-        &self,
-        tree: TreeId,
-        key: &Key,
-        mode: LockMode,
-    ) -> Result<(), SqlError> {
-        if let (LockMode::Delete, Some(lsn)) = (mode, self.options.original_lsn)
-            && self.is_stale(tree, key, mode, lsn)
-        {
-            self.outcome.borrow_mut().has_newer_child = true;
-        }
-        let checked_mode = match mode {
-            LockMode::KeyShare => mode,
-            _ => LockMode::Write,
-        };
-        if let Some(lsn) = self.options.original_lsn
-            && self.is_stale(tree, key, checked_mode, lsn)
-            && !self.has_buffered_write(tree, key)
-        {
-            match mode {
-                _ if (self.task.context.locks.commits.borrow()).has_tree_changed(tree, lsn) => {
-                    return Err(create_update_conflict_error());
-                }
-                LockMode::Insert => self.outcome.borrow_mut().has_reused_key = true,
-                LockMode::DuplicateCheck | LockMode::KeyShare => {
-                    self.outcome.borrow_mut().has_found_newer_row = true
-                }
-                _ => return Err(create_update_conflict_error()),
-            }
-        }
-        Ok(())
-    }
-
     fn has_buffered_write(&self, tree: TreeId, key: &Key) -> bool {
         let buffer = self.buffer.borrow();
         buffer.view_tree(tree, usize::MAX).find_write(key).is_some()
@@ -521,108 +209,6 @@ impl<'a> StatementAccess<'a> {
             key.filter(|_| self.page_log_error.borrow().is_none())
                 .cloned(),
         ));
-    }
-
-    /// Locks `row` at the key to which later commits have moved it.
-    fn lock_newest_version(&self, row: &ClauseRow<'_>) -> Result<ClauseOutcome, SqlError> {
-        let locks = &self.task.context.locks;
-        loop {
-            let position = locks.get_position(self.session);
-            let location = self.locate_row(&row.tree, &row.key);
-            let outcome = match &location {
-                RowLocation::Unmoved => self.lock_row_at(row, &row.key)?,
-                RowLocation::Moved { key, .. } => {
-                    self.lock_row_at(row, key)?.max(ClauseOutcome::Changed)
-                }
-                RowLocation::Deleted => ClauseOutcome::Skipped,
-                RowLocation::Unknown => return Err(self.stop_for(Restart::Stale)),
-            };
-            if location == self.locate_row(&row.tree, &row.key) {
-                return Ok(outcome);
-            }
-            // The previous holder of the lock has removed the row from that key.
-            locks.release_after(self.session, position);
-        }
-    }
-
-    fn lock_row_at(&self, row: &ClauseRow<'_>, key: &Key) -> Result<ClauseOutcome, SqlError> {
-        let (locks, tree, session) = (&self.task.context.locks, row.tree.id, self.session);
-        let mode = get_clause_mode(row.lock.strength);
-        record_work(WRITE_COST)?;
-        self.check_original_snapshot(tree, key, mode)?;
-        let request = LockRequest::for_key(tree, tree, key.clone(), mode);
-        match row.lock.wait_policy {
-            _ if self.has_later_write(tree, key)? => return Ok(ClauseOutcome::Skipped),
-            _ if locks.is_only_writer(session) || self.must_fail_at(tree, key, mode) => {}
-            _ if self.options.can_restart
-                && !locks.holds_database_lock(session, true)
-                && locks.has_too_many_locks(session) =>
-            {
-                return Err(self.stop_for(Restart::Exclusive));
-            }
-            WaitPolicy::Wait if locks.try_acquire(session, &request) => {}
-            WaitPolicy::Wait => self.wait_for_lock(request)?,
-            _ if block_on(self.waiter.try_acquire(self.task, &request))?? => {}
-            // Both policies apply only to rows.
-            _ if let Some(table_request) = request
-                .get_parent()
-                .filter(|it| !locks.try_acquire(session, it)) =>
-            {
-                self.wait_for_lock(table_request)?;
-                return self.lock_row_at(row, key);
-            }
-            WaitPolicy::SkipLocked => {
-                if self.options.isolation == IsolationLevel::Serializable {
-                    (self.outcome.borrow_mut().skipping_scans).add_skipped_row(tree, key);
-                }
-                return Ok(ClauseOutcome::Skipped);
-            }
-            WaitPolicy::NoWait => {
-                let message = format!(
-                    "could not obtain lock on row in relation \"{}\"",
-                    row.table_name
-                );
-                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message));
-            }
-        }
-        if !self.options.can_restart {
-            locks.check_memory(session)?;
-        }
-        self.require_commits_of_holders(&row.tree, key, mode);
-        if !self.is_stale(tree, key, mode, self.snapshot_lsn.get()) {
-            if row.lock.wait_policy == WaitPolicy::SkipLocked {
-                // A rollback to a savepoint ends the lock, but not what the client knows.
-                self.record_read(Read::new(tree, KeyRange::with_prefix(key)));
-                (self.outcome.borrow_mut().skipping_scans.first_claimed_row)
-                    .get_or_insert_with(|| (tree, key.clone()));
-            }
-            return Ok(ClauseOutcome::Locked);
-        }
-        match (self.options.can_restart, self.options.isolation) {
-            (false, IsolationLevel::ReadCommitted) if row.can_recheck => Ok(ClauseOutcome::Changed),
-            // The row was locked at some time during the query.
-            (false, IsolationLevel::ReadCommitted)
-                if row.lock.wait_policy == WaitPolicy::SkipLocked =>
-            {
-                Ok(ClauseOutcome::Skipped)
-            }
-            // An updated row may be unlocked and still match.
-            (false, IsolationLevel::Serializable)
-                if row.lock.wait_policy == WaitPolicy::SkipLocked
-                    && self.locate_row(&row.tree, key) == RowLocation::Deleted =>
-            {
-                Ok(ClauseOutcome::Skipped)
-            }
-            _ => self.mark_stale().map(|()| ClauseOutcome::Locked),
-        }
-    }
-
-    fn update_skipping_scans(&self, change: impl FnOnce(&mut StatementScans)) {
-        if self.options.isolation == IsolationLevel::Serializable {
-            let mut outcome = self.outcome.borrow_mut();
-            outcome.recording_guard = Some(self.task.context.locks.start_recording_reads());
-            change(&mut outcome.skipping_scans);
-        }
     }
 
     fn reserve_buffer(&self, size: usize) -> Result<(), SqlError> {
