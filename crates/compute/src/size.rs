@@ -2,6 +2,7 @@
 //!
 //! A writer runs on one thread, and uses whatever time that thread's other writers leave. So a size
 //! sets the CPU share by limiting how many writers a thread hosts, and no CPU idles behind a quota.
+//! Behind a backlog, its short statements and commits run on a group of the node's executors.
 //! Its long queries run on the node's worker threads, of which it may use only a part. A pinned writer
 //! cannot change threads, so even a `small` node has several, and [lends](crate::lending) what is spare.
 
