@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use super::InterruptLog;
 use super::backlog::BacklogMeter;
-use super::messages::{Job, LoadCounter, WorkerDatabaseSpec, WorkerUsage};
+use super::messages::{Job, JobSender, LoadCounter, WorkerDatabaseSpec, WorkerUsage};
 use super::pool::WorkerHandle;
 use crate::DatabaseConfig;
 use crate::task::{Task, TaskContext};
@@ -25,7 +25,7 @@ use crate::task::{Task, TaskContext};
 #[derive(Default)]
 struct WorkerDatabaseHandle {
     /// `None` while the worker has no worker database that takes new jobs.
-    jobs: Option<mpsc::UnboundedSender<Job>>,
+    jobs: Option<JobSender>,
     load: LoadCounter,
     /// The next job takes them along, since the worker has their memory in its processor's cache.
     finished_steps: Vec<Vec<Step>>,
@@ -195,23 +195,71 @@ impl Dispatcher {
     }
 
     pub fn send_job(&self, config: &DatabaseConfig, context: &TaskContext, index: usize, job: Job) {
-        let (workers, mut worker_databases) = (self.workers, self.get_worker_databases());
+        // A failure closes the job's channels.
+        let _ = self.prepare_sender(config, context, index).send(job);
+    }
+
+    /// Sends each job to the worker at its index. Waking a thread takes as long as replaying a dozen statements, so this
+    /// wakes only the worker that has the fewest statements, and that one sends the other jobs on.
+    pub fn send_jobs(
+        &self,
+        config: &DatabaseConfig,
+        context: &TaskContext,
+        jobs: Vec<(usize, Job)>,
+    ) {
+        let indexes = jobs.iter().map(|it| it.0);
+        let Some(relay_index) = indexes.min_by_key(|it| self.get_queue_length(*it)) else {
+            return;
+        };
+        let mut relayed_jobs = Vec::with_capacity(jobs.len());
+        let (own_jobs, other_jobs): (Vec<_>, Vec<_>) =
+            jobs.into_iter().partition(|it| it.0 == relay_index);
+        for (index, job) in other_jobs {
+            relayed_jobs.push((self.prepare_sender(config, context, index).clone(), job));
+        }
+        if !relayed_jobs.is_empty() {
+            let _ = self
+                .get_sender(config, context, relay_index)
+                .send(Job::Relay(relayed_jobs));
+        }
+        for (index, job) in own_jobs {
+            self.send_job(config, context, index, job);
+        }
+    }
+
+    /// Like [`Self::get_sender`], and counts a job.
+    fn prepare_sender(
+        &self,
+        config: &DatabaseConfig,
+        context: &TaskContext,
+        index: usize,
+    ) -> RefMut<'_, JobSender> {
+        self.job_count.update(|count| count + 1);
+        self.get_sender(config, context, index)
+    }
+
+    /// Starts the worker database at `index`, if there is none.
+    fn get_sender(
+        &self,
+        config: &DatabaseConfig,
+        context: &TaskContext,
+        index: usize,
+    ) -> RefMut<'_, JobSender> {
         let start_worker_database = || {
             let (sender, jobs) = mpsc::unbounded_channel();
-            let _ = workers[index].worker_databases.send(WorkerDatabaseSpec {
-                config: *config,
-                budgets: context.share_budgets(),
-                usage: self.usage.clone(),
-                jobs,
-            });
+            let _ = self.workers[index]
+                .worker_databases
+                .send(WorkerDatabaseSpec {
+                    config: *config,
+                    budgets: context.share_budgets(),
+                    usage: self.usage.clone(),
+                    jobs,
+                });
             sender
         };
-        // A failure closes the job's channels.
-        let _ = worker_databases[index]
-            .jobs
-            .get_or_insert_with(start_worker_database)
-            .send(job);
-        self.job_count.update(|count| count + 1);
+        RefMut::map(self.get_worker_databases(), |it| {
+            it[index].jobs.get_or_insert_with(start_worker_database)
+        })
     }
 
     /// Counts a part on the worker at `index`, until the result is dropped.

@@ -49,7 +49,11 @@ pub enum Job {
     Apply(Box<ApplyJob>),
     Statements(Box<StatementJob>),
     Warming(Box<WarmingJob>),
+    /// The jobs of other threads, which the receiver sends on before it runs its own.
+    Relay(Vec<(JobSender, Job)>),
 }
+
+pub type JobSender = mpsc::UnboundedSender<Job>;
 
 type PlanExecutor = fn(&Connection, &Task, &Rc<Plan>, &Execution) -> Result<Vec<Output>, SqlError>;
 

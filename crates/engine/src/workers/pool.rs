@@ -1,5 +1,6 @@
 //! The worker or executor threads that the databases of one node share.
 
+use std::future::ready;
 use std::rc::Rc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
@@ -134,11 +135,18 @@ impl Worker {
 
 fn receive_jobs(mut spec: WorkerDatabaseSpec) -> impl Stream<Item = LocalBoxFuture<'static, ()>> {
     let database = Rc::new(WorkerDatabase::new(&spec.config, spec.budgets, spec.usage));
-    stream::poll_fn(move |context| spec.jobs.poll_recv(context)).map(move |job| match job {
-        Job::Query(job) => database.clone().run_query(job).boxed_local(),
-        Job::Batch(job) => database.clone().run_batch(job).boxed_local(),
-        Job::Statements(job) => database.clone().run_statements(job).boxed_local(),
-        Job::Warming(job) => database.clone().run_warming(job).boxed_local(),
-        Job::Apply(job) => database.clone().run_apply(job).boxed_local(),
-    })
+    let start_job = move |job| match job {
+        Job::Query(job) => Some(database.clone().run_query(job).boxed_local()),
+        Job::Batch(job) => Some(database.clone().run_batch(job).boxed_local()),
+        Job::Statements(job) => Some(database.clone().run_statements(job).boxed_local()),
+        Job::Warming(job) => Some(database.clone().run_warming(job).boxed_local()),
+        Job::Apply(job) => Some(database.clone().run_apply(job).boxed_local()),
+        Job::Relay(jobs) => {
+            // A failure closes the job's channels.
+            (jobs.into_iter()).for_each(|(sender, job)| drop(sender.send(job)));
+            None
+        }
+    };
+    stream::poll_fn(move |context| spec.jobs.poll_recv(context))
+        .filter_map(move |job| ready(start_job(job)))
 }

@@ -22,7 +22,7 @@ use crate::state::{CommitState, DatabaseState, QueuedCommit};
 use crate::statement::attempts::AttemptFailure;
 use crate::task::IdRefusal;
 use crate::workers::{
-    InterruptLog, Refusal, StatementInput, StatementJob, StatementOutput, StatementResult,
+    InterruptLog, Job, Refusal, StatementInput, StatementJob, StatementOutput, StatementResult,
 };
 
 /// The first results of a longer job would wait for the last.
@@ -111,8 +111,12 @@ impl<'a> JobBuilder<'a> {
         self.statements.push(SentStatement { plan, started });
     }
 
-    /// Returns `None` if it has no statement.
-    pub fn send_job<'t>(&mut self, turn: &'t Turn<'a>) -> Option<SentJob<'a, 't>> {
+    /// Adds its job to `jobs` with the executor's index, unless it has no statement.
+    pub fn finish_job<'t>(
+        &mut self,
+        turn: &'t Turn<'a>,
+        jobs: &mut Vec<(usize, Job)>,
+    ) -> Option<SentJob<'a, 't>> {
         if self.inputs.is_empty() {
             return None;
         }
@@ -129,12 +133,7 @@ impl<'a> JobBuilder<'a> {
             queued_statements: (shared.executors).queue_statements(executor_index, inputs.len()),
             finished_steps: shared.executors.take_finished_steps(executor_index),
         };
-        (shared.executors).send_job(
-            &shared.config,
-            &shared.task_context,
-            executor_index,
-            job.into(),
-        );
+        jobs.push((executor_index, job.into()));
         Some(SentJob {
             turn,
             executor_index,

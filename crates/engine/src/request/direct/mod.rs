@@ -94,7 +94,8 @@ async fn run_batch(
         pages,
         interrupts: shared.executors.open_interrupt_log(),
     };
-    let (mut jobs, mut outcomes) = (FuturesUnordered::new(), RequestOutcomes::default());
+    let (mut jobs, mut sent_jobs) = (Vec::new(), FuturesUnordered::new());
+    let mut outcomes = RequestOutcomes::default();
     let mut builders = Vec::from_iter((0..shared.executors.count_executors()).map(JobBuilder::new));
     let (mut selector, mut requests) = (Selector::new(&turn, connection), requests.into_iter());
     while requests.len() > 0 {
@@ -108,17 +109,26 @@ async fn run_batch(
             let builder = &mut builders[selection.executor_index];
             builder.add_request(&turn, (session, request), selection, &mut outcomes);
             if builder.is_full() {
-                jobs.extend(builder.send_job(&turn).map(|it| it.finish(&host)));
+                sent_jobs.extend(
+                    builder
+                        .finish_job(&turn, &mut jobs)
+                        .map(|it| it.finish(&host)),
+                );
             }
         }
     }
     selector.finish();
     for mut builder in builders {
-        jobs.extend(builder.send_job(&turn).map(|it| it.finish(&host)));
+        sent_jobs.extend(
+            builder
+                .finish_job(&turn, &mut jobs)
+                .map(|it| it.finish(&host)),
+        );
     }
     drop(requests);
+    (shared.executors).send_jobs(&shared.config, &shared.task_context, jobs);
     outcomes.report_to(&host);
-    while jobs.next().await.is_some() {}
+    while sent_jobs.next().await.is_some() {}
 }
 
 /// Another thread has decoded the requests, and their transactions have waited while hundreds of others ran.
