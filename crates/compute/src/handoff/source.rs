@@ -104,7 +104,7 @@ impl EngineSource {
                 Stage::Snapshots => self.take_transactions(),
                 Stage::AwaitExecutors => (self.format == TransferFormat::Current
                     && self.engine.has_active_executors())
-                .then_some(StatePart::AwaitExecutors),
+                .then_some(StatePart::AwaitExecutors(())),
                 Stage::AwaitStatements => Some(StatePart::AwaitStatements),
             };
             if part.is_none()

@@ -96,7 +96,7 @@ impl FeedTarget for EngineTarget {
                     (engine.prepare_statements(statements, connection_count as usize)).await
                 });
             }
-            StatePart::AwaitExecutors => {
+            StatePart::AwaitExecutors(()) => {
                 self.preparation.join_next().await;
                 engine.prepare_executors().await;
             }

@@ -82,8 +82,9 @@ pub enum StatePart {
     /// The counters of the statistics views, for a candidate that has reported [`CandidateMessage::Serving`].
     #[serde(with = "crate::version::VariantSince::<7>")]
     Counters(Bytes),
-    /// The load needs executors. Is acknowledged once those have prepared the [`Self::Statements`]. Since version 7.
-    AwaitExecutors,
+    /// The load needs executors. Is acknowledged once those have prepared the [`Self::Statements`].
+    #[serde(with = "crate::version::VariantSince::<7>")]
+    AwaitExecutors(()),
 }
 
 /// A session as it passes from one writer to the next.
