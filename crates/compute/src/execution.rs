@@ -136,6 +136,7 @@ pub fn start_executions(
     let next_request = next_requests.next();
     if next_request.is_none() && !engine.has_active_executors() {
         load_meter.record_requests([session]);
+        engine.count_lone_request();
         return start_execution(writer, credits, engine.clone(), session, request);
     }
     let mut requests = vec![(session, request)];

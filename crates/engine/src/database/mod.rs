@@ -167,12 +167,14 @@ impl Database {
         self.preempt_migration();
         let (executors, context) = (&self.shared.executors, &self.shared.task_context);
         let get_cpu_time = || context.cpu_share.get_total_time() + executors.get_cpu_time();
-        let continuing_requests = requests
-            .iter()
-            .filter(|it| it.1.state.transaction.is_some());
-        let counts = (requests.len(), continuing_requests.count());
-        (executors.backlog).record_turn(counts, std::time::Instant::now(), get_cpu_time);
+        executors.backlog.count_turn(requests.len());
+        (executors.backlog).update_state(std::time::Instant::now(), get_cpu_time);
         DirectBatch::try_start(&self.shared, requests, create_host)
+    }
+
+    /// Replaces [`Self::try_start_direct_batch`] for a turn of one request, while no executors are active.
+    pub fn count_lone_request(&self) {
+        self.shared.executors.backlog.count_turn(1);
     }
 
     /// Returns whether the writer has more work than one thread could do, and so uses executors.

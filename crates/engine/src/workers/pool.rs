@@ -35,7 +35,7 @@ pub struct ExecutorConfig {
     pub max_executor_count: usize,
     /// A batch of fewer commits is applied on the writer's thread. With 1, every small commit joins the queue.
     pub min_commit_count: usize,
-    /// A writer starts to use executors only once this many requests arrive together. With 0, it always does.
+    /// A writer starts to use executors once most requests arrive in turns of twice this length. With 0, it always does.
     pub min_request_count: usize,
     /// Bounds how long a descheduled executor, or one that parses the schema, holds up all commits.
     pub reply_timeout: Duration,
