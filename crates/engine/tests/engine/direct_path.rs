@@ -400,15 +400,14 @@ async fn warmed_executor_reads_no_schema_for_its_first_statement() {
         if is_warmed {
             futures::join!(database.prepare_executors(), executor.run_job());
         }
-        let ([mut client], mut hit_counts) = (executor.fixture.connect(), Vec::new());
-        for _ in 0..2 {
-            let initial_count = database.get_statistics().hit_count;
-            let batch = executor.dispatch(&[(&client, BALANCE)]);
-            executor.run_job().await;
-            hit_counts.push(database.get_statistics().hit_count - initial_count);
-            batch.await;
-            assert_eq!(executor.take_rows(&mut client).unwrap(), ["100"]);
-        }
-        assert_eq!(hit_counts[0] == hit_counts[1], is_warmed, "{hit_counts:?}");
+        let [mut client] = executor.fixture.connect();
+        let batch = executor.dispatch(&[(&client, BALANCE)]);
+        let initial_count = database.get_statistics().hit_count;
+        executor.run_job().await;
+        let hit_count = database.get_statistics().hit_count - initial_count;
+        // The table has one page.
+        assert_eq!(hit_count == 1, is_warmed, "{hit_count}");
+        batch.await;
+        assert_eq!(executor.take_rows(&mut client).unwrap(), ["100"]);
     }
 }
