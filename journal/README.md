@@ -39,6 +39,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [One commit queue, and an executor that applies its batches](decisions/engine/commit-queue.md)
 - [What a connection keeps from an older snapshot](decisions/engine/connection-reuse.md)
 - [A cursor is one enum of states, and a repeated query has a checksum](decisions/engine/cursor-states.md)
+- [Statements run on executors, and the writer replays their traces](decisions/engine/direct-path.md)
 - [The engine's commit path](decisions/engine/engine-commit-path.md)
 - [Snapshots and conflicts in the engine](decisions/engine/engine-isolation.md)
 - [Huge pages on compute](decisions/engine/huge-pages.md)

@@ -33,7 +33,6 @@ differences under 20% are noise. Cells have commits/s, and in parentheses the wr
 | Before | 4,988 (200) | 5,075 | |
 | Statements on executors, started before their run | 6,200-8,713 (114-160) | 8,546 | 4,922 |
 | Started at their result, with commits applied in parts and a link thread | 7,815-8,507 (110-118) | 7,888 (125) | 5,158-5,724 (172-188) |
-@@
 
 With inlined literals, the third row's `application` had 8,470 (115).
 
