@@ -12,4 +12,15 @@
 **Fix.** Late timeouts and new connections no longer yield. Each thread measures its lag, and a login's deadline is ten times that earlier, by at most 8 s. The limit outlasts
 a description. A writer that has used under 250 ms of CPU time confirms nothing, unless the statement is slow without any miss.
 
+**Result: improved, and not fixed.** The cluster had two cores of a busy machine, and its clients four others. Four hot databases ran too, and the store was 30 ms away.
+
+| Longest attempt | 5a9d2ee3 | 0e9ebc37, one run |
+| --- | --- | --- |
+| To a row or a refusal | 29-37 s | 16.1 s. The median of 36,682 attempts is 10.0 s, and the p99 15.2 s |
+| To a refusal | 20-21 s | 16.1 s |
+
+On six cores, 5a9d2ee3 took at most 10.2 s. The remaining second is not traced. A guess: a wait's deadline is fixed when it begins, so it misses a lag that rises later, and no timeout
+covers the listener's backlog. The run's check of write counts failed for 5,649 databases at their first read, before any write. An earlier run on the same data had been ended after its writes
+and before it saved the counts, so that check says nothing here.
+
 **Tests.** `first_answers` in the router's scripts, and `loop_lag`. The overload itself is a benchmark, `tenure-bench fleet wake --window 5`.

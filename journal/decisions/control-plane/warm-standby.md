@@ -19,6 +19,29 @@ Only the chosen ones were built.
 | Where it is recorded | The leader's memory. A zone's loss often takes the leader too | The catalog has its thread. Shards get their full list each second, and need no cleanup |
 | The promotion's check | None | Its head and each page that the startup image has too must match. Otherwise, or 0.5 s after the image, the writer starts cold |
 
+## Measurements
+
+`tenure-bench faults --size large --zipf 0 --rate peak`, with the store 30 ms away. The figures are milliseconds from the signal.
+
+With 5,000,000 rows, about 0.5 GB, on an otherwise idle 32-core machine, in three alternate runs of each build. The second build has unrelated changes too.
+
+| | 5a9d2ee3 | 2627bf48, with a standby |
+| --- | --- | --- |
+| Kill: 90% of the rate | 4,970, 4,420, 5,300 | 290, 310, 220 |
+| Pause | 5,090, 4,850, 5,280 | 810, 730, 790 |
+| Kill: next commit | 129, 184, 160 | 108, 119, 157 |
+| Pause | 712, 577, 583 | 617, 540, 548 |
+
+With 9,000,000 rows and 0.94 GB cached, in one run of 82a5695f. The cluster and its load of 21,000 commits a second shared six cores of a busy machine.
+
+| | `off` | `on` |
+| --- | --- | --- |
+| Kill: 90% of the rate | 9,180 | 440 |
+| Pause | 10,370 | **2,060, which misses the target** |
+| Kill; pause: next commit | 375; 627 | 393; 617 |
+
+That pause's standby had the whole database, so its 1.4 s after the first commit are unexplained. The cost of a standby to the peak rate was not measured.
+
 ## Limits
 
 - The simulator does not run standbys. They take no part in elections, and `faults::standbys` covers them on real processes.
