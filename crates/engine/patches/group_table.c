@@ -150,6 +150,7 @@ static int switchGroup(sqlite3 *db, GroupTable *pTable, Mem *aMem, Group *pNew){
       *pRegister = pNew->aMem[pTable->nKey+i];
     }else{
       initMemArray(pRegister, 1, db, MEM_Null);
+      pRegister->n = 0;  /* The number of steps of an aggregate */
     }
   }
   pTable->pCurrent = pNew;
