@@ -121,6 +121,14 @@ async fn an_inlined_function_behaves_like_its_call() {
     assert_eq!(client.query(sql).await, ["3|t|6"]);
     other.query(&define("5")).await;
     assert_eq!(client.query(sql).await, ["5|t|5"]);
+    client
+        .query("CREATE FUNCTION get_one(x int) RETURNS int LANGUAGE sql AS 'SELECT 1'")
+        .await;
+    let outer_sum = "SELECT (SELECT sum(get_one(a.id))) FROM author a";
+    assert_eq!(client.query(outer_sum).await, ["300"]);
+    let ungrouped = "SELECT get_one(id), count(*) FROM author";
+    let error = client.try_query(ungrouped).await.unwrap_err();
+    assert_eq!(error.state.to_string(), "42803");
 
     other.query(&define("x + x")).await;
     client

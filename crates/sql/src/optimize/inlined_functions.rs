@@ -5,7 +5,6 @@ use tenure_sql_core::routines::calls::render_routine_id;
 use tenure_sql_core::types::Type;
 use tenure_sql_core::value::Value;
 
-use super::properties::has_aggregate;
 use crate::optimizations::Optimizations;
 use crate::resolve::{Resolver, Result, measure_expression};
 use crate::routines::bindings::{Inputs, ignore_source_error};
@@ -66,13 +65,16 @@ impl Resolver<'_> {
                 .for_each(|slot| use_counts[slot] += 1);
             true
         });
-        let is_too_large = |(argument, count): (&Expression, &usize)| match count {
-            // The query may need an aggregate to be a grouped one.
-            0 => has_aggregate(argument),
+        let needs_call = |(argument, count): (&Expression, &usize)| match count {
+            // Its columns and aggregates decide which query is grouped, and whether that is valid.
+            0 => !matches!(
+                argument.kind,
+                ExpressionKind::Constant(_) | ExpressionKind::Parameter(_)
+            ),
             1 => false,
             _ => measure_expression(argument) > MAX_REPEATED_WORK,
         };
-        if arguments.iter().zip(&use_counts).any(is_too_large) {
+        if arguments.iter().zip(&use_counts).any(needs_call) {
             return Ok(None);
         }
         body.rewrite(&mut |part| {
