@@ -24,3 +24,18 @@ few distinct values displaced the temporary index on the join key. And a general
 
 A generator writes queries over skewed tables with NULLs, and compares the rows and errors with each optimization on and off.
 Other tests count the virtual machine's steps, so that a lost optimization fails without a clock.
+
+The generator found one crash, in a full join. It missed two wrong answers of inlined functions: their definitions did not count as read, and
+an unused argument no longer decided the grouping. Of three planted faults, it detects a `NOT IN` that ignores NULLs, and a flattened outer join that has
+a computed column, for which it needed another form. It does not detect a lookup for each row of a page under an inner join, which may be equivalent.
+
+## Results
+
+These are single runs on a busy machine, as geometric means of the time over PostgreSQL 18's. The gains include the statistics.
+
+| Queries | Before, with `ANALYZE` | After, without |
+| --- | --- | --- |
+| 94 of a shop | 4.3 | 1.7, before `gin` indexes |
+| TPC-H | 2.2, with four at 10 or more | 1.0, and at most 5 |
+
+About half of the shop's queries take little more than the round trip through the gateway, which is twice PostgreSQL's.
