@@ -64,3 +64,24 @@ No profile has confirmed that cause. On a busy machine, one acceptor of 8,000 lo
 | From a kill | 634, 434 | 1,087, 265 |
 
 **The return from a kill has not improved.** Every log then also needs a new term, and where that time goes is not known.
+
+## Where a pause's time goes
+
+One run of 0e9ebc37 on six cores of a busy machine, which it saturated: 6,000 databases that write every 6 s, two at 1,500 commits/s, and 20 wakes a second. The controllers had half of one core.
+The load started 10 s late, so the figures are from its timeline and the logs. The paused zone had the leader and 3,201 writers, but no hot one.
+
+| Step | Ends after |
+| --- | --- |
+| The election | 0.88 s |
+| The verdict on the compute nodes | 1.17 s |
+| Both batches are committed | 1.44 s |
+| The longest quiet wait | 2.8 s |
+| The compute nodes' extra work, about 4 s of CPU time | 6 s. Until then each second had a wait of over 1.3 s |
+
+So the first half of the longest wait precedes any start, and the second coincides with the starts on full cores. The hot databases waited at most 0.3 s, and nobody over 0.25 s in the return.
+**The 3.7 s above did not recur, and remain unexplained.** Wakes had a p90 of 0.64 s.
+
+The logs of such runs showed two needless kinds of handoff. Both are fixed in the planner's model, and their gain on a cluster is not measured.
+
+- A start's CPU time counted as its writer's load. So 48-78 quiet writers were moved off overloaded threads within five seconds of a pause. A writer must now be in two samples.
+- A node that had returned had no work yet, and so looked faster. It got a hot writer 1.2 s after its registration, while its zone was catching up. It now needs 8 s of samples.
