@@ -268,7 +268,7 @@ async fn interrupts_and_timeouts_wait_for_no_executor() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn concurrent_inserts_get_consecutive_ids_also_if_they_return() {
+async fn concurrent_inserts_get_consecutive_ids() {
     for sql in [INSERT_ENTRY, INSERT_NOTE] {
         let mut executor = ManualExecutor::create().await;
         executor.prepare_insert(sql).await;
@@ -284,15 +284,40 @@ async fn concurrent_inserts_get_consecutive_ids_also_if_they_return() {
             first.query("SELECT last_insert_rowid();;COMMIT").await,
             ["2"]
         );
-
-        let batch = executor.dispatch(&[(&first, sql), (&second, sql)]);
-        drop(executor.jobs.next().await);
-        batch.await;
-        for (client, id) in [(&mut first, "5"), (&mut second, "6")] {
-            assert_eq!(executor.take_rows(client), None);
-            assert_eq!(client.query(sql).await, [id]);
-        }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn returned_insert_gets_a_larger_id_than_the_transaction_that_has_locked_its_table_meanwhile()
+{
+    let mut executor = ManualExecutor::create().await;
+    executor.prepare_insert(INSERT_ENTRY).await;
+    let [mut client, mut other] = executor.fixture.connect();
+    let batch = executor.dispatch(&[(&client, INSERT_ENTRY)]);
+    let sql = format!("BEGIN IMMEDIATE;;{INSERT_ENTRY};;COMMIT");
+    let mut locked_insert = pin!(other.query(&sql));
+    assert_blocked(locked_insert.as_mut()).await;
+    drop(executor.jobs.next().await);
+    batch.await;
+    assert_eq!(executor.take_rows(&mut client), None);
+    let ids = [locked_insert.await, client.query(INSERT_ENTRY).await];
+    assert!(ids[0] < ids[1], "{ids:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn insert_whose_timeout_passes_before_its_replay_has_no_effect() {
+    let mut executor = ManualExecutor::create().await;
+    executor.prepare_insert(INSERT_ENTRY).await;
+    let [mut client] = executor.fixture.connect();
+    client.timeouts.statement_ms = 100;
+    let batch = executor.dispatch(&[(&client, INSERT_ENTRY)]);
+    executor.run_job().await;
+    std::thread::sleep(std::time::Duration::from_millis(101));
+    batch.await;
+    let error = executor.take_completion(&mut client).unwrap().reply.error;
+    assert_eq!(error.unwrap().state, SqlState::QUERY_CANCELED);
+    client.timeouts.statement_ms = 0;
+    assert_eq!(client.query("SELECT id FROM entry").await, ["1"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -154,7 +154,7 @@ fn undo_admission(
         AttemptFailure::Error(error) => Some(error),
         _ => None,
     };
-    outcomes.undo_statement(statement, request, error, true);
+    outcomes.undo_statement(statement, request, error);
 }
 
 /// It has the only receiver of its results, so none can reach another request or attempt than its own.
@@ -255,11 +255,10 @@ impl<'a, 't, 'i> Replays<'a, 't, 'i> {
             return self.outcomes.interrupt_request(shared, input, interrupt);
         }
         match result {
-            None => self.return_statement(statement, input, true),
+            None => self.return_statement(statement, input),
             Some(Err(refusal)) => {
-                let are_ids_valid = !matches!(refusal, Refusal::Ids(IdRefusal::InvalidId));
                 record_refusal(&statement.plan, input, refusal);
-                self.return_statement(statement, input, are_ids_valid)
+                self.return_statement(statement, input)
             }
             // A commit stores the marks by itself.
             Some(Ok(output))
@@ -272,16 +271,9 @@ impl<'a, 't, 'i> Replays<'a, 't, 'i> {
         }
     }
 
-    fn return_statement(
-        &mut self,
-        sent: SentStatement<'a>,
-        input: &StatementInput,
-        are_ids_valid: bool,
-    ) {
+    fn return_statement(&mut self, sent: SentStatement<'a>, input: &StatementInput) {
         match sent.started {
-            Some(mut it) => {
-                (self.outcomes).undo_statement(&mut it, &input.request, None, are_ids_valid)
-            }
+            Some(mut it) => (self.outcomes).undo_statement(&mut it, &input.request, None),
             None => (self.outcomes).return_request(input.session, input.request.clone()),
         }
     }
@@ -334,7 +326,7 @@ impl<'a, 't, 'i> Replays<'a, 't, 'i> {
             }
             Err(_) => {
                 plan.record_failure();
-                (self.outcomes).undo_statement(&mut statement, &input.request, None, true);
+                (self.outcomes).undo_statement(&mut statement, &input.request, None);
             }
         }
     }
@@ -385,7 +377,7 @@ async fn replay_after_marks<'a>(
     let mut replays = Replays::new(turn, statements.len());
     for (statement, input, output) in statements {
         match (statement.started.as_ref()).is_some_and(|it| it.has_unlogged_id()) {
-            true => replays.return_statement(statement, input, true),
+            true => replays.return_statement(statement, input),
             false => replays.add_output(statement, input, output),
         }
     }
@@ -410,7 +402,7 @@ async fn commit_writes(
             outcomes.complete_statement(&mut write.statement, write.input);
         } else {
             write.plan.record_failure();
-            outcomes.undo_statement(&mut write.statement, &write.input.request, None, true);
+            outcomes.undo_statement(&mut write.statement, &write.input.request, None);
         }
     }
     outcomes.report_to(host);

@@ -109,10 +109,9 @@ impl RequestOutcomes {
         statement: &mut DirectStatement<'_>,
         request: &Request,
         error: Option<SqlError>,
-        are_ids_valid: bool,
     ) {
         let session = statement.get_context().session;
-        match statement.undo(request, error, are_ids_valid) {
+        match statement.undo(request, error) {
             Some(completion) => self.completions.push((session, completion)),
             None => self.return_request(session, request.clone()),
         }

@@ -84,7 +84,7 @@ impl<'a> Selector<'a> {
             .map(|it| executors.choose_executor(it));
         Some(Selection {
             executor_index: join_queue(&mut self.queue_lengths, preferred_index)?,
-            transaction: self.describe_transaction(transaction, request, dispatch_plan),
+            transaction: self.describe_transaction(session, transaction, request, dispatch_plan),
             plan: dispatch_plan.clone(),
         })
     }
@@ -92,6 +92,7 @@ impl<'a> Selector<'a> {
     /// Predicts what the replay will find. It refuses a run whose input differs.
     fn describe_transaction(
         &self,
+        session: SessionId,
         transaction: Option<&Transaction>,
         request: &Request,
         plan: &DispatchPlan,
@@ -110,7 +111,10 @@ impl<'a> Selector<'a> {
         };
         // See `choose_snapshot` and `admit_statement`. A serializable statement is right at either snapshot.
         let can_advance = transaction.is_serializable()
-            && (!is_query || !transaction.buffer.is_empty() || transaction.read_set.is_empty());
+            && (!is_query
+                || !transaction.buffer.is_empty()
+                || transaction.read_set.is_empty()
+                || self.shared.get_locks().holds_database_lock(session, false));
         let snapshot = transaction.snapshot.as_ref().filter(|_| !can_advance);
         let version = snapshot.map_or(self.head, |it| it.get_version());
         let recording =

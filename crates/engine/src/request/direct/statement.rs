@@ -209,20 +209,16 @@ impl<'a> DirectStatement<'a> {
     }
 
     /// Undoes the statement. Returns `None` if the request has had no effect, and must start again.
-    /// Otherwise an interrupt or `error` has ended it. The next start takes the same ids if `are_ids_valid`.
-    pub fn undo(
-        &mut self,
-        request: &Request,
-        error: Option<SqlError>,
-        are_ids_valid: bool,
-    ) -> Option<Completion> {
+    /// Otherwise an interrupt or `error` has ended it.
+    pub fn undo(&mut self, request: &Request, error: Option<SqlError>) -> Option<Completion> {
         let scope = &mut self.request.get_scope();
         let context = scope.context;
         let interrupt = self.attempts.undo_attempt(scope, &Restart::Repeat.into());
         let error = interrupt.err().or(error);
         match context.task.control.get_interrupt() {
             Some(Interrupt::Suspend) => suspend_sequence_use(scope),
-            _ => return_sequence_values(context, are_ids_valid && error.is_none()),
+            // The ids must not outlast the locks, since a transaction that then locks the table would commit larger ones first.
+            _ => return_sequence_values(context, false),
         }
         self.attempts.drop_own_snapshot(scope);
         finish_transaction_step(scope);
