@@ -42,6 +42,8 @@ struct Attempt {
     is_aborted: bool,
     /// The error says so.
     is_deadlocked: bool,
+    /// The error says that `SKIP LOCKED` has missed a row.
+    has_missed_row: bool,
     /// The model says so.
     was_in_cycle: bool,
     footprint: Footprint,
@@ -156,6 +158,7 @@ impl Run {
         let (first_lsn, id) = (storage.get_serial_position(), client.id);
         let (mut outcomes, mut commit_lsn, mut is_aborted) = (Vec::new(), None, false);
         let (mut open_cursor, mut is_deadlocked, mut was_in_cycle) = (None, false, false);
+        let mut has_missed_row = false;
         let SessionId {
             gateway,
             sequence: session,
@@ -211,6 +214,7 @@ impl Run {
                 (_, Some(error)) if error.state == SqlState::SERIALIZATION_FAILURE => {
                     is_aborted = true;
                     is_deadlocked = error.message.contains("deadlock");
+                    has_missed_row = error.message.contains("SKIP LOCKED has missed");
                 }
                 // These depend on other sessions' locks, which plain SQLite does not have.
                 (_, Some(error)) if error.state == SqlState::DEADLOCK_DETECTED => {
@@ -254,6 +258,7 @@ impl Run {
             },
             is_aborted,
             is_deadlocked,
+            has_missed_row,
             was_in_cycle,
             footprint: model.borrow_mut().end_transaction(session),
         });
@@ -363,7 +368,7 @@ impl Run {
                 && attempts.iter().filter(is_concurrent).any(|other| {
                     transaction.starts_with_read
                         || aborted.was_in_cycle && other.footprint.changes_schema()
-                        || aborted.is_deadlocked
+                        || (aborted.is_deadlocked || aborted.has_missed_row)
                             && aborted.footprint.is_changed_by(&other.footprint)
                         || transaction
                             .keys
