@@ -192,7 +192,6 @@ pub fn find_execution<'a>(
         && execution.row_limit.is_none()
         && execution.get_size() <= MAX_DATA_SIZE
         && !shared.sessions.borrow().contains_key(&session)
-        && !shared.returned_values.borrow().contains_key(&session)
         && !shared.get_locks().has_suspended_step(session))
     .then_some(execution)
 }

@@ -15,7 +15,6 @@ use super::step::{StepPhase, run_step};
 use crate::cursor::portal::get_max_row_count;
 use crate::handoff::pause::finish_pause;
 use crate::locks::{LockWaiter, wait_for_resumptions};
-use crate::sequences::StatementSequences;
 use crate::state::{DatabaseState, Session, SessionSlot};
 use crate::statement::observation::{RequestObservation, can_observe_data};
 use crate::statement::output::OutputBuffer;
@@ -102,7 +101,6 @@ impl<'a> RunningRequest<'a> {
         id: SessionId,
         request: &Request,
     ) -> Result<Option<Self>, SqlError> {
-        let returned_values = shared.take_returned_values(id);
         if shared.is_closed.get() {
             return Err(SqlError::new(
                 SqlState::CANNOT_CONNECT_NOW,
@@ -114,9 +112,6 @@ impl<'a> RunningRequest<'a> {
         let task = Rc::new(Task::new(shared.task_context.clone(), request.state));
         task.environment.session.set(Some(id));
         task.environment.process_id.set(id.get_process_id());
-        if let Some(values) = returned_values {
-            (task.environment.sequences).replace(Some(StatementSequences::resume(id, values)));
-        }
         task.ignores_size_limit.set(id.gateway == Revision::ZERO);
         let session = match shared.sessions.borrow_mut().entry(id) {
             Entry::Vacant(entry) => {

@@ -29,4 +29,4 @@ pub use self::counters::{SequenceHighWaterMarks, Values};
 pub use self::redefinition::{StoredTable, StoredTables};
 pub use self::rowids::find_free_rowid;
 pub use self::state::{SequencePosition, Sequences};
-pub use self::statement::{SequenceRow, StatementSequences, SuspendedValues};
+pub use self::statement::{SequenceRow, StatementSequences};

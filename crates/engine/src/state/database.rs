@@ -21,7 +21,7 @@ use super::{CommitQueue, Session, SessionSlot, SessionTable};
 use crate::DatabaseConfig;
 use crate::connection::{Connection, ConnectionPool};
 use crate::locks::Locks;
-use crate::sequences::{SequenceHighWaterMarks, Sequences, SuspendedValues};
+use crate::sequences::{SequenceHighWaterMarks, Sequences};
 use crate::sqlite::SCHEMA_TREE;
 use crate::statistics::{StatisticsStore, is_empty_tree};
 use crate::task::TaskContext;
@@ -46,8 +46,6 @@ pub struct DatabaseState {
     /// The statements that have completed on the direct path, and the runs that the writer has repeated to check them.
     pub executor_statement_count: Cell<u64>,
     pub shadowed_statement_count: Cell<u64>,
-    /// The ids of the statements that have left the direct path, until their requests start again.
-    pub returned_values: RefCell<FxHashMap<SessionId, SuspendedValues>>,
     pub concurrency_control: Cell<ConcurrencyControl>,
     /// For each late read, an LSN at or before the snapshot of its transaction. The commits after it are
     /// kept until the session's next request, which brings that transaction.
@@ -97,7 +95,6 @@ impl DatabaseState {
             split_batch_count: Cell::new(0),
             executor_statement_count: Cell::new(0),
             shadowed_statement_count: Cell::new(0),
-            returned_values: RefCell::default(),
             concurrency_control: Cell::new(config.concurrency_control),
             transit_snapshots: RefCell::default(),
             inherited_schema: Cell::default(),
@@ -278,11 +275,6 @@ impl DatabaseState {
         let size = queue.estimate_memory_size();
         let reserve = || Reservation::new(&self.task_context.memory_account, size);
         self.notification_reservation.set((size > 0).then(reserve));
-    }
-
-    pub fn take_returned_values(&self, session: SessionId) -> Option<SuspendedValues> {
-        let mut values = self.returned_values.borrow_mut();
-        (!values.is_empty()).then(|| values.remove(&session))?
     }
 
     pub fn end_transit(&self, session: SessionId) {

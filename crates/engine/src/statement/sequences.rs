@@ -37,14 +37,10 @@ pub fn resume_sequence_use(context: &RequestContext<'_>) {
     }
 }
 
-/// Ends a statement that the direct path has undone. If `is_restarted`, the session's next request gets the values that
-/// could not return to their counters.
-pub fn return_sequence_values(context: &RequestContext<'_>, is_restarted: bool) {
-    if let Some(statement) = context.task.environment.sequences.take()
-        && let Some(values) = statement.release_values(&mut context.get_sequences())
-        && is_restarted
-    {
-        (context.shared.returned_values.borrow_mut()).insert(context.session, values);
+/// Ends a statement that the direct path has undone. The values that cannot return to their counters are a gap.
+pub fn return_sequence_values(context: &RequestContext<'_>) {
+    if let Some(statement) = context.task.environment.sequences.take() {
+        statement.release_values(&mut context.get_sequences());
     }
 }
 

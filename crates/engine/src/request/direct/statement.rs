@@ -218,7 +218,7 @@ impl<'a> DirectStatement<'a> {
         match context.task.control.get_interrupt() {
             Some(Interrupt::Suspend) => suspend_sequence_use(scope),
             // The ids must not outlast the locks, since a transaction that then locks the table would commit larger ones first.
-            _ => return_sequence_values(context, false),
+            _ => return_sequence_values(context),
         }
         self.attempts.drop_own_snapshot(scope);
         finish_transaction_step(scope);
