@@ -43,6 +43,21 @@ reference count was in another core's cache. The writer now prefetches those of 
 A load of only autocommit writes therefore gains nothing from executors, even if its statements are expensive and never conflict. Running each turn's writes as one job over
 one buffer would keep the chaining.
 
+## Figures
+
+5a9d2ee3 and 2627bf48 ran alternately on a quiet 32-core machine, with 600 sessions on `large`, and 300 for the hot row. The third pair had a noisy host. The newer build also runs
+statements on executors and has a link thread, so only the second row shows one change by itself.
+
+| Commits a second | 5a9d2ee3 | 2627bf48 |
+| --- | --- | --- |
+| `application` at Zipf 0.5 | 8,329 / 9,068 / 8,167 | 13,594 / 12,219 / 11,440 |
+| The same with one part for each batch | | 11,536 / 12,440 / 11,861 |
+| Autocommit writes | 92,749 / 99,594 / 80,804 | **85,653 / 86,943 / 76,204** |
+| `application` at Zipf 1 | 4,756 / 4,995 / 4,189 | **4,105 / 4,348 / 3,999** |
+
+**Parts show no gain yet:** the ranges overlap. At 12,000 commits a second one executor is enough, and the writer's thread is the limit. The changes to locks and publishing were not
+measured by themselves.
+
 ## Local figures
 
 Each cell is one window of 2-3 s on a shared 32-core machine, without link-time optimization. They are leads, and not results. 82a5695f also runs statements on executors,
