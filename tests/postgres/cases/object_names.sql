@@ -35,8 +35,9 @@ SELECT 'now'::regprocedure;
 SELECT count(*) > 50 FROM pg_type WHERE typinput = 'array_in(cstring,oid,integer)'::regprocedure;
 -- refused
 SELECT '=(int4,int4)'::regoperator;
+SELECT 'english'::regconfig::text, 'simple'::regconfig;
 -- refused
-SELECT 'english'::regconfig;
+SELECT 'german'::regconfig;
 
 -- A query that starts like one of psql's is the client's own.
 CREATE TABLE pol (polname text, polpermissive boolean, amount int);

@@ -36,7 +36,7 @@ CREATE INDEX ON t USING gin (to_tsvector(title));
 INSERT INTO t (id, title, body) VALUES (1, 'Fat cats', 'They ate the rats'), (2, 'Rats', NULL), (3, NULL, NULL);
 -- parameters: ["simple", "a:1B b", "a:* <-> !b"]
 INSERT INTO t (id, title, language, words, query) VALUES (4, 'The Cats', $1, $2, $3) RETURNING *;
-UPDATE t SET body = 'running' WHERE words @@ 'rat' RETURNING *;
+UPDATE t SET body = 'running' WHERE words @@ 'rat' RETURNING id, language::text, words, own_words, weighted;
 UPDATE t SET words = 'kept' WHERE id = 1 RETURNING words;
 UPDATE t SET title = title WHERE id = 1 RETURNING words;
 -- parameters: ["cat or running"]
