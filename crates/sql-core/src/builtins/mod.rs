@@ -43,6 +43,7 @@ use self::postgres_functions::POSTGRES_FUNCTIONS;
 use self::refusals::create_operator_error;
 pub use self::refusals::{create_function_error, describe_call, is_postgres_function};
 use self::registered_functions::REGISTERED_FUNCTIONS;
+pub use self::search_functions::SIMILARITY_OPERATOR;
 use self::search_functions::{SEARCH_FUNCTIONS, TYPED_SEARCH_FUNCTIONS};
 use self::sqlite_functions::SQLITE_FUNCTIONS;
 use crate::functions::ASCII_PATTERN_PREFIX;

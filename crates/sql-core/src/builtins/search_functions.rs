@@ -10,6 +10,8 @@ const CONFIGURATION: Pattern = Exact(Type::REGCONFIG);
 const FACTORS: Pattern = Exact(Type::FLOAT4_ARRAY);
 const WEIGHT: Pattern = Exact(Type::BYTE);
 const CONSTRUCTORS: &str = "to_tsquery plainto_tsquery phraseto_tsquery websearch_to_tsquery";
+/// `%` of `pg_trgm`. It has its own name, since it would otherwise decide the remainder of untyped operands.
+pub const SIMILARITY_OPERATOR: &str = "%trigram";
 const JSON_HINT: &str = "Extract the text with ->> first.";
 
 /// Joins the parts of a template with the session's configuration.
@@ -80,7 +82,7 @@ pub(super) static SEARCH_FUNCTIONS: &[Signature] = &[
     define("similarity", &[TEXT, TEXT], FLOAT4, "pg_similarity({*})"),
     define("word_similarity", &[TEXT, TEXT], FLOAT4, "pg_word_similarity({*}, 0)"),
     define("strict_word_similarity", &[TEXT, TEXT], FLOAT4, "pg_word_similarity({*}, 1)"),
-    define("%", &[TEXT, TEXT], BOOL, "pg_is_similar({*}, pg_search_setting('pg_trgm.similarity_threshold'))").stable(),
+    define(SIMILARITY_OPERATOR, &[TEXT, TEXT], BOOL, "pg_is_similar({*}, pg_search_setting('pg_trgm.similarity_threshold'))").stable(),
     define("<%", &[TEXT, TEXT], BOOL, "pg_has_similar_word({0}, {1}, pg_search_setting('pg_trgm.word_similarity_threshold'), 0)").stable(),
     define("%>", &[TEXT, TEXT], BOOL, "pg_has_similar_word({1}, {0}, pg_search_setting('pg_trgm.word_similarity_threshold'), 0)").stable(),
     define("<<%", &[TEXT, TEXT], BOOL, "pg_has_similar_word({0}, {1}, pg_search_setting('pg_trgm.strict_word_similarity_threshold'), 1)").stable(),

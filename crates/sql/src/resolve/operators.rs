@@ -1,7 +1,7 @@
 //! Logical, arithmetic and pattern operators.
 
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
-use tenure_sql_core::builtins::resolve_operator;
+use tenure_sql_core::builtins::{SIMILARITY_OPERATOR, resolve_operator};
 use tenure_sql_core::types::Type;
 use tenure_sql_core::value::Value;
 
@@ -10,6 +10,7 @@ use super::expressions::{is_keyword, resolve_number};
 use super::scope::Clause;
 use super::{Resolver, Result, refuse};
 use crate::parse::strip_parentheses;
+use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::tree::{Expression, ExpressionKind};
 
 const COMPARISONS: [&str; 6] = ["=", "<>", "<", "<=", ">", ">="];
@@ -106,6 +107,19 @@ impl Resolver<'_> {
         mut operands: Vec<Expression>,
     ) -> Result<Expression> {
         let domain_oid = find_result_domain(symbol, &operands);
+        let is_text = |it: &Expression| it.data_type.is_string() || it.data_type == Type::Unknown;
+        let is_similarity = symbol == "%"
+            && operands.len() == 2
+            && operands.iter().all(is_text)
+            && (self
+                .schema
+                .find_entry(&EntryKey::new(EntryKind::Extension, "", "pg_trgm"))?)
+            .is_some();
+        let symbol = if is_similarity {
+            SIMILARITY_OPERATOR
+        } else {
+            symbol
+        };
         let routine =
             self.select_routine(&mut operands, |types| resolve_operator(symbol, types))?;
         Ok(self.create_call(routine, operands)?.with_domain(domain_oid))
