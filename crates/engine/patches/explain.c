@@ -237,6 +237,7 @@ static const char *getAccessMethod(WhereInfo *pWInfo, int iLevel, SrcItem *pItem
   if( flags & WHERE_VIRTUALTABLE ) return "Function";
   if( flags & WHERE_MULTI_OR ) return "Union";
   if( flags & WHERE_AUTO_INDEX ) return "Automatic Index";
+  if( flags & WHERE_INVERTED ) return "Index";
   if( pItem->fg.isSubquery || (pItem->pSTab->tabFlags & TF_Ephemeral) ) return "Subquery";
   if( (flags & WHERE_IPK) || (!HasRowid(pItem->pSTab) && IsPrimaryKeyIndex(pWInfo->a[iLevel].pWLoop->u.btree.pIndex)) ){
     return (flags & WHERE_CONSTRAINT) || (iLevel==0 && pWInfo->nOBSat>0) ? "Primary Key" : "Scan";
@@ -277,7 +278,8 @@ static void tenureFinishExplainedLoop(WhereInfo *pWInfo, int iLevel, Bitmask not
   setNodeText(pParse, iNode, "Alias", pItem->zAlias);
   setNodeText(pParse, iNode, "Access", getAccessMethod(pWInfo, iLevel, pItem));
   setNodeText(pParse, iNode, "Join Type", pItem->fg.fromExists ? "Semi" : (jointype & JT_RIGHT) ? ((jointype & JT_LEFT) ? "Full" : "Right") : (jointype & JT_LEFT) ? "Left" : "Inner");
-  if( (pLoop->wsFlags & (WHERE_INDEXED|WHERE_AUTO_INDEX|WHERE_VIRTUALTABLE|WHERE_MULTI_OR))==WHERE_INDEXED ) describeIndex(pParse, iNode, pLoop->u.btree.pIndex);
+  u32 access = pLoop->wsFlags & (WHERE_INDEXED|WHERE_INVERTED|WHERE_AUTO_INDEX|WHERE_VIRTUALTABLE|WHERE_MULTI_OR);
+  if( access==WHERE_INDEXED || access==WHERE_INVERTED ) describeIndex(pParse, iNode, pLoop->u.btree.pIndex);
   if( pItem->fg.isSubquery ) setNodeNumber(pParse, iNode, "Id", pItem->u4.pSubq->pSelect->selId);
   for(int i=0; i<pItem->pSTab->nCol; i++) nByte += (pItem->colUsed & MASKBIT(MIN(i, BMS-1))) ? 4*pItem->pSTab->aCol[i].szEst : 0;
   setNodeNumber(pParse, iNode, "Is Temp", pItem->pSTab->pSchema==pParse->db->aDb[1].pSchema);

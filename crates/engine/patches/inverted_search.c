@@ -34,7 +34,14 @@ typedef struct IndexEntry {
 extern int tenure_is_searchable(const char *zKinds, const ConditionShape*);
 extern void tenure_start_search(sqlite3_context*, int, sqlite3_value**);
 extern void tenure_take_match(sqlite3_context*, int, sqlite3_value**);
-static const FuncDef startSearchFunction = PRIVATE_FUNCTION(tenure_start_search);
+
+/* The first argument is the index's cursor. */
+static void startCountedSearch(sqlite3_context *pContext, int nArg, sqlite3_value **apArg){
+  pContext->pVdbe->apCsr[sqlite3_value_int(apArg[0])]->aCount[COUNT_SEARCHES]++;
+  tenure_start_search(pContext, nArg, apArg);
+}
+
+static const FuncDef startSearchFunction = PRIVATE_FUNCTION(startCountedSearch);
 static const FuncDef takeMatchFunction = PRIVATE_FUNCTION(tenure_take_match);
 
 /* ---- Planning ---- */
@@ -221,7 +228,8 @@ Vdbe *tenure_find_cold_program(sqlite3_context *pContext){
 
 /* ---- The index's cursor, for the two functions of a search. These return SQLITE_DONE if they find no entry. ---- */
 
-static int readIndexEntry(BtCursor *pCur, IndexEntry *pOut){
+static int readIndexEntry(VdbeCursor *pC, IndexEntry *pOut){
+  BtCursor *pCur = pC->uc.pCursor;
   /* The fetch needs the cell that this call parses. */
   u32 nRecord = sqlite3BtreePayloadSize(pCur), termType, rowidType;
   const u8 *aRecord = sqlite3BtreePayloadFetch(pCur, &nRecord);
@@ -236,14 +244,15 @@ static int readIndexEntry(BtCursor *pCur, IndexEntry *pOut){
   if( 3 + pOut->nTerm + sqlite3VdbeSerialTypeLen(rowidType)>nRecord ) return SQLITE_CORRUPT_INDEX;
   sqlite3VdbeSerialGet(pOut->pTerm + pOut->nTerm, rowidType, &rowid);
   pOut->iRowid = rowid.u.i;
+  pC->aCount[COUNT_ROWS]++;
   return SQLITE_OK;
 }
 
 /* Follows tenure_seek_entry(). *pEntry is valid until the cursor moves. */
 int tenure_step_entry(sqlite3_context *pContext, int iCursor, int isReverse, IndexEntry *pEntry){
-  BtCursor *pCur = pContext->pVdbe->apCsr[iCursor]->uc.pCursor;
-  int rc = isReverse ? sqlite3BtreePrevious(pCur, 0) : sqlite3BtreeNext(pCur, 0);
-  return rc ? rc : readIndexEntry(pCur, pEntry);
+  VdbeCursor *pC = pContext->pVdbe->apCsr[iCursor];
+  int rc = isReverse ? sqlite3BtreePrevious(pC->uc.pCursor, 0) : sqlite3BtreeNext(pC->uc.pCursor, 0);
+  return rc ? rc : readIndexEntry(pC, pEntry);
 }
 
 /* Replaces *pEntry with the first entry from there on. With staysInTerm, an entry of another term counts as no read,
@@ -261,5 +270,5 @@ int tenure_seek_entry(sqlite3_context *pContext, int iCursor, int isReverse, int
   rc = sqlite3BtreeIndexMoveto(pCur, &key, &iOrder);
   if( rc ) return rc;
   if( isReverse ? iOrder>0 : iOrder<0 ) return tenure_step_entry(pContext, iCursor, isReverse, pEntry);
-  return sqlite3BtreeEof(pCur) ? SQLITE_DONE : readIndexEntry(pCur, pEntry);
+  return sqlite3BtreeEof(pCur) ? SQLITE_DONE : readIndexEntry(pC, pEntry);
 }

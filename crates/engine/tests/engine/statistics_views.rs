@@ -50,6 +50,21 @@ async fn counters_include_all_threads_and_earlier_writers() {
     }
 }
 
+#[tokio::test]
+async fn search_of_an_inverted_index_is_an_index_scan() {
+    let setup = "CREATE TABLE post(id int PRIMARY KEY, tags int[]);; CREATE INDEX by_tags ON post USING gin (tags);;
+        INSERT INTO post SELECT i, ARRAY[i % 100, 500] FROM generate_series(1, 3000) AS i";
+    let [mut client] = Fixture::create(setup).await.connect();
+    let sql = "EXPLAIN ANALYZE SELECT id FROM post WHERE tags @> ARRAY[7]";
+    let plan = client.query(sql).await;
+    assert!(
+        plan[0].starts_with("Index Scan using by_tags on post "),
+        "{plan:?}"
+    );
+    let sql = "SELECT idx_scan, idx_tup_read >= 30 FROM pg_stat_user_indexes WHERE indexrelname = 'by_tags'";
+    assert_eq!(client.query(sql).await, ["1|t"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn sizes_follow_samples_and_commits() {
     let fixture = Fixture::create(SETUP).await;
