@@ -71,3 +71,13 @@ SELECT n, count(*) OVER (ORDER BY x RANGE 0.1 PRECEDING), count(*) OVER (ORDER B
 SELECT n, count(*) OVER (ORDER BY x RANGE BETWEEN 0.3 PRECEDING AND 0.1 PRECEDING), count(*) OVER (ORDER BY x DESC RANGE BETWEEN 0.3 PRECEDING AND 0.1 PRECEDING) FROM points;
 SELECT n, count(*) OVER (ORDER BY x RANGE BETWEEN 0.1 FOLLOWING AND 0.3 FOLLOWING), count(*) OVER (ORDER BY x DESC RANGE BETWEEN 0.1 FOLLOWING AND 0.3 FOLLOWING) FROM points;
 SELECT n, sum(n) OVER (ORDER BY n RANGE BETWEEN 2 PRECEDING AND 1 FOLLOWING), sum(n) OVER (ORDER BY x DESC NULLS LAST RANGE BETWEEN 0.2 PRECEDING AND 0.1 FOLLOWING) FROM points;
+
+-- A varchar key that is joined to a char column compares without its trailing spaces.
+CREATE TABLE codes (id integer PRIMARY KEY, code char(3) UNIQUE);
+CREATE TABLE uses (code varchar(5));
+INSERT INTO codes VALUES (1, 'a'), (2, 'b');
+INSERT INTO uses VALUES ('a'), ('a'), ('b ');
+CREATE VIEW use_counts AS SELECT code, count(*) n FROM uses GROUP BY code;
+SELECT id, n FROM codes c JOIN (SELECT code, count(*) n FROM uses GROUP BY code) g ON g.code = c.code WHERE c.code = ANY (ARRAY['a', 'b']::char(3)[]) ORDER BY id;
+SELECT id, n FROM codes c JOIN (SELECT code, count(*) n FROM uses GROUP BY code) g ON g.code = c.code WHERE c.code IN ('a', 'b') ORDER BY id;
+SELECT id, n FROM codes c JOIN use_counts g ON g.code = c.code WHERE c.code IN ('a', 'b') ORDER BY id;

@@ -142,6 +142,7 @@ impl Rewriter<'_, '_> {
         };
         let is_eligible = combines_rows(query)
             && have_same_form(column.data_type, query.columns[0].data_type)
+            && self.has_declared_form(column)
             && column.as_column().is_some_and(|it| {
                 self.is_plain_column(it) && conditions.find_item(it.source).is_some()
             });
@@ -230,6 +231,8 @@ impl Rewriter<'_, '_> {
                             other.as_column().filter(|it| self.is_plain_column(*it))
                         && conditions.find_item(column.source).is_some()
                         && have_same_form(own.data_type, other.data_type)
+                        && self.has_declared_form(own)
+                        && self.has_declared_form(other)
                     {
                         joins.push(KeyJoin {
                             subquery_column,
@@ -242,6 +245,14 @@ impl Rewriter<'_, '_> {
             }
         }
         joins
+    }
+
+    /// Returns whether `operand` is a column that compares as its own type does. A `varchar` beside a `char` does not.
+    fn has_declared_form(&self, operand: &Expression) -> bool {
+        operand.as_column().is_some_and(|column| {
+            let declared = self.resolver.create_reference(column.source, column.index);
+            have_same_form(declared.data_type, operand.data_type)
+        })
     }
 
     /// Returns the infallible conditions that read only the table of `column`.
