@@ -100,6 +100,24 @@ impl Footprint {
         self.writes.iter().any(|write| write.0 == Target::Schema)
     }
 
+    pub fn is_exclusive(&self) -> bool {
+        self.locks.contains(&Lock(Target::Schema, Mode::Exclusive))
+    }
+
+    /// Returns the reads of `query`, which has a locking clause, and its other reads and writes.
+    pub fn split_query(&self, query: &str) -> [Self; 2] {
+        let reads = list_read_targets(query).into_iter();
+        let reads = Vec::from_iter(reads.map(|target| Lock(target, Mode::Range)));
+        let mut locks = self.locks.clone();
+        for read in &reads {
+            if let Some(index) = locks.iter().position(|lock| lock == read) {
+                locks.remove(index);
+            }
+        }
+        [(reads, Vec::new()), (locks, self.writes.clone())]
+            .map(|(locks, writes)| Self { locks, writes })
+    }
+
     pub fn is_changed_by(&self, other: &Self) -> bool {
         (other.writes.iter()).any(|write| self.locks.iter().any(|lock| write.waits_for(lock)))
     }

@@ -44,6 +44,8 @@ struct Attempt {
     is_deadlocked: bool,
     /// The error says that `SKIP LOCKED` has missed a row.
     has_missed_row: bool,
+    /// Its queries with `SKIP LOCKED` that have returned no row.
+    empty_skipping_queries: Vec<String>,
     /// The model says so.
     was_in_cycle: bool,
     footprint: Footprint,
@@ -158,7 +160,7 @@ impl Run {
         let (first_lsn, id) = (storage.get_serial_position(), client.id);
         let (mut outcomes, mut commit_lsn, mut is_aborted) = (Vec::new(), None, false);
         let (mut open_cursor, mut is_deadlocked, mut was_in_cycle) = (None, false, false);
-        let mut has_missed_row = false;
+        let (mut has_missed_row, mut empty_skipping_queries) = (false, Vec::new());
         let SessionId {
             gateway,
             sequence: session,
@@ -228,6 +230,7 @@ impl Run {
                     assert_eq!(error, None)
                 }
                 (Action::Execute(sql), None) if sql.ends_with("SKIP LOCKED") && rows.is_empty() => {
+                    empty_skipping_queries.push(sql.clone());
                     match findings.has_met_locked_row {
                         true => record_lock_failure("skipped", true),
                         false => self.record_absent_row(sql, &outcomes, statement_lsn),
@@ -259,6 +262,7 @@ impl Run {
             is_aborted,
             is_deadlocked,
             has_missed_row,
+            empty_skipping_queries,
             was_in_cycle,
             footprint: model.borrow_mut().end_transaction(session),
         });
@@ -368,7 +372,7 @@ impl Run {
                 && attempts.iter().filter(is_concurrent).any(|other| {
                     transaction.starts_with_read
                         || aborted.was_in_cycle && other.footprint.changes_schema()
-                        || (aborted.is_deadlocked || aborted.has_missed_row)
+                        || aborted.is_deadlocked
                             && aborted.footprint.is_changed_by(&other.footprint)
                         || transaction
                             .keys
@@ -378,6 +382,7 @@ impl Run {
         };
         (attempts.iter())
             .filter(|attempt| attempt.is_aborted && !is_justified(attempt))
+            .filter(|attempt| !attempt.has_conflict_after_missed_row(&attempts))
             .map(|attempt| format!("{attempt:#?}"))
             .collect()
     }
@@ -395,6 +400,36 @@ fn parse_order(row: &String) -> Option<(&str, (i64, &str))> {
 }
 
 impl Attempt {
+    /// Returns whether one of its queries with `SKIP LOCKED` has missed a commit, which it then could not precede in
+    /// the serial order. See "Job queues" in `docs/transactions.md`.
+    fn has_conflict_after_missed_row(&self, attempts: &[Self]) -> bool {
+        let (first_lsn, last_lsn) = self.record.head_lsns.clone().into_inner();
+        let has_conflict = |footprint: &Footprint, missed_lsn: Lsn, other: &Self| {
+            let is_later_commit =
+                (other.record.commit_lsn).is_some_and(|it| (missed_lsn..=last_lsn).contains(&it));
+            let lsns = &other.record.head_lsns;
+            is_later_commit
+                && (footprint.is_changed_by(&other.footprint) || other.footprint.is_exclusive())
+                || *lsns.end() >= missed_lsn
+                    && *lsns.start() <= last_lsn
+                    && other.footprint.is_changed_by(footprint)
+        };
+        let others = attempts.iter().filter(|it| !std::ptr::eq(*it, self));
+        self.has_missed_row
+            && self.empty_skipping_queries.iter().any(|query| {
+                let [query, remainder] = self.footprint.split_query(query);
+                (others
+                    .clone()
+                    .filter(|it| query.is_changed_by(&it.footprint)))
+                .filter_map(|it| it.record.commit_lsn)
+                .filter(|lsn| *lsn > first_lsn && *lsn <= last_lsn)
+                .any(|lsn| {
+                    remainder.is_exclusive()
+                        || others.clone().any(|it| has_conflict(&remainder, lsn, it))
+                })
+            })
+    }
+
     fn create_record(&self, orders: &Orders<'_>) -> RecordedTransaction {
         let create_statement = |(index, (action, outcome)): (usize, &(Action, Outcome))| {
             let sql = match action {
