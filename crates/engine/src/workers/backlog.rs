@@ -45,7 +45,7 @@ impl BacklogMeter {
     pub fn count_turn(&self, request_count: usize) {
         let min_count = match self.is_active() {
             true => self.min_request_count / 2,
-            false => self.min_request_count * 2,
+            false => self.min_request_count.saturating_mul(2),
         };
         let sign = if request_count >= min_count { 1 } else { -1 };
         (self.long_turn_surplus).update(|it| it + sign * request_count as isize);
