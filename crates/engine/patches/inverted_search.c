@@ -103,7 +103,8 @@ static int isUsableInvertedIndex(WhereClause *pWC, SrcItem *pItem, Index *pIndex
   Expr *pWhere = pIndex->pPartIdxWhere;
   return pIndex->bInverted && !pItem->fg.notIndexed && (!pItem->fg.isIndexedBy || pItem->u2.pIBIndex==pIndex)
     && (pWC->pWInfo->pTabList->a[0].fg.jointype & JT_LTORJ)==0
-    /* The last term of the condition is always true. */
+    /* The last term of the condition is always true. The parser folds a condition with a false term into 0. */
+    && !ExprHasProperty(pWhere, EP_IsFalse)
     && (pWhere->op!=TK_AND || whereUsablePartialIndex(pItem->iCursor, pItem->fg.jointype, pWC, pWhere->pLeft));
 }
 

@@ -358,6 +358,16 @@ async fn index_follows_schema_changes() {
 }
 
 #[tokio::test]
+async fn index_with_a_false_condition_serves_no_search() {
+    for condition in ["false", "id > 0 AND false"] {
+        let index = format!("CREATE INDEX ON t USING gin (tags) WHERE {condition}");
+        let fixture = Fixture::create(&format!("{TAGGED_TABLE};; {index}")).await;
+        let [mut client] = fixture.connect();
+        assert!(!compare_with_scan(&mut client, "tags @> '{tag777}'", "id").await);
+    }
+}
+
+#[tokio::test]
 async fn index_is_built_beside_writes() {
     let mut config = DatabaseConfig::default();
     config.limits.spill_threshold_bytes = 1 << 20;
