@@ -25,7 +25,22 @@ async fn writes_survive_each_scenario_and_a_lost_one_is_noticed() {
     let wakes = run_command(&cluster, "wake --wakes 40 --window 1").await;
     assert_eq!(wakes["figures"]["served_databases"], 40.0, "{wakes}");
     let drain = run_command(&cluster, "drain --awake 40").await;
-    assert_eq!(drain["figures"]["affected_databases"], 20.0, "{drain}");
+    let path = cluster.get_data_path().join("fleet.json");
+    let read_members = || serde_json::from_slice::<Value>(&std::fs::read(&path).unwrap()).unwrap();
+    let mut drained_count = 0_u32;
+    for member in read_members().as_array().unwrap() {
+        let status = cluster.get_database(member["name"].as_str().unwrap()).await;
+        drained_count += u32::from(status["handoff"]["requested_by"] == "drain");
+    }
+    // The fuller node is drained. Placement follows demand and counts stopping writers, so the halves can differ.
+    assert!(
+        (20..=22).contains(&drained_count),
+        "{drained_count}: {drain}"
+    );
+    assert_eq!(
+        drain["figures"]["affected_databases"],
+        f64::from(drained_count)
+    );
     let line = "scale --settle 0 --rate 200 --sessions 4 --keys 100 --add compute-small-2";
     let scaling = run_command(&cluster, line).await;
     assert!(
@@ -40,8 +55,7 @@ async fn writes_survive_each_scenario_and_a_lost_one_is_noticed() {
         assert!(report["error_counts"]["wrong_answer"].is_null(), "{report}");
     }
 
-    let path = cluster.get_data_path().join("fleet.json");
-    let mut members: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let mut members = read_members();
     members[7]["write_count"] = (members[7]["write_count"].as_i64().unwrap() + 1).into();
     std::fs::write(path, members.to_string()).unwrap();
     let wakes = run_command(&cluster, "wake --wakes 40 --window 0 --warm").await;
