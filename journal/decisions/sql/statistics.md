@@ -62,7 +62,7 @@ One run each on a loaded machine, so these are leads. Times are relative to Post
 | Also assumptions, the optimizer's rewrites and `gin` indexes | 1.5, 3 | 0.9 |
 
 Of those three, two use rows with a value of 1 MB, and one deletes from a `gin` index. `ALTER TABLE` among 1,000 tables took
-90 ms against 185 before, which is 8 times its time among 10. The target was twice.
+90 ms against 185 before, which is 8 times its time among 10. The target was twice. That run also limited the repair of double-quoted strings to the altered table, which broke the import of SQLite files and was undone; it has not been timed since.
 
 ## Open
 
