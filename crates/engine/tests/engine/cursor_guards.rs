@@ -279,7 +279,7 @@ async fn repeated_query_reproduces_values_that_no_snapshot_fixes() {
         "pg_backend_pid(), current_database(), version()",
         "current_schema",
         "pg_relation_size('job'), pg_database_size(current_database())",
-        "(SELECT reltuples FROM pg_class WHERE relname = 'job')",
+        "(SELECT relnatts FROM pg_class WHERE relname = 'job')",
         "get_state(id), get_other(id)",
         "changes(), total_changes(), last_insert_rowid()",
         "ctid",
@@ -305,18 +305,25 @@ async fn repeated_query_reproduces_values_that_no_snapshot_fixes() {
 
 #[tokio::test]
 async fn cursor_that_reads_live_counters_postpones_a_handoff_until_it_closes() {
-    let (fixture, [mut client, mut other]) = connect_clients(IsolationLevel::ReadCommitted).await;
-    client.query("BEGIN").await;
-    let sql = "SELECT id, (SELECT n_live_tup FROM pg_stat_user_tables WHERE relname = 'job') FROM job ORDER BY id";
-    run_step(&mut client, create_opening(1, sql, 1)).await;
-    let blockers = fixture.database.try_freeze().unwrap_err();
-    assert_eq!(
-        Vec::from_iter(blockers.iter().map(|it| it.session)),
-        [client.id]
-    );
-    assert!(fetch_rows(&mut client, 1).await.starts_with("2|"));
-    run_step(&mut client, Step::CloseCursor(CursorId(1))).await;
-    hand_off(&fixture, [&mut client, &mut other]);
+    for source in [
+        "n_live_tup FROM pg_stat_user_tables",
+        "reltuples FROM pg_class",
+    ] {
+        let (fixture, [mut client, mut other]) =
+            connect_clients(IsolationLevel::ReadCommitted).await;
+        client.query("BEGIN").await;
+        let sql =
+            format!("SELECT id, (SELECT {source} WHERE relname = 'job') FROM job ORDER BY id");
+        run_step(&mut client, create_opening(1, &sql, 1)).await;
+        let blockers = fixture.database.try_freeze().unwrap_err();
+        assert_eq!(
+            Vec::from_iter(blockers.iter().map(|it| it.session)),
+            [client.id]
+        );
+        assert!(fetch_rows(&mut client, 1).await.starts_with("2|"));
+        run_step(&mut client, Step::CloseCursor(CursorId(1))).await;
+        hand_off(&fixture, [&mut client, &mut other]);
+    }
 }
 
 #[tokio::test]
