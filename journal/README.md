@@ -182,6 +182,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [What the fixes on the commit and handoff paths cost](measurements/correctness-costs.md)
 - [What the fixes after fdb380dc cost on the commit and handoff paths](measurements/cost-of-the-fixes.md)
 - [Measurements of earlier builds](measurements/earlier-measurements.md)
+- [The main job with executors, and queries with the optimizer](measurements/executors-and-optimizer.md)
 - [The final check of cluster version 5](measurements/final-check-of-version-5.md)
 - [Final check of 5700839b](measurements/final-check-of-version-6.md)
 - [73034af7 against the last release and PostgreSQL 18](measurements/final-comparison.md)

@@ -54,8 +54,9 @@ Three runs of 3 s on an idle 32-core virtual machine, with 600 sessions and one 
 | Point reads there | 158,269 / 166,301 / 158,874 | 135,827 / 147,990 / 163,307 |
 | `application` with executors (2627bf48) | 12,415 / 13,148 / 14,550 | 13,594 / 12,219 / 11,440 |
 | Its CPU of all roles, µs a commit | 445 / 416 / 440 | 516 / 564 / 634 |
+| The same after the executors' rework (57d5a23b) | 15,073 / 14,774 / 13,173 | 16,734 / 15,467 / 12,974 |
 
-**It gains nothing, so it is off by default.** With it the writer's thread still had 16% in the state machine, compute's code, the transport and in freeing requests, against 21%.
+**No gain is outside the noise, so it is off by default.** With it the writer's thread still had 16% in the state machine, compute's code, the transport and in freeing requests, against 21%.
 A likely further cost is that shorter turns wake the executors more often, which was 12% of that thread. It stays as a switch, since moving the state machine would build on it.
 
 Two changes came with it, and neither was timed alone:
