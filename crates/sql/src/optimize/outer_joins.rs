@@ -126,7 +126,11 @@ impl Rewriter<'_, '_> {
             return None;
         };
         self.simplify_join(&mut join.left, is_small, spare_count, merged_sources);
+        // As the right side of a left join, a compound subquery has failed an assertion of SQLite's planner.
+        let is_compound = matches!(&join.left, FromItem::Source(_, origin)
+            if matches!(&**origin, Origin::Subquery(it) if !matches!(it.body, QueryBody::Select(_))));
         if join.kind == JoinKind::Right
+            && !is_compound
             && [&join.left, &join.right]
                 .into_iter()
                 .all(|it| self.is_independent(it))
