@@ -82,3 +82,4 @@ The last testers of the fixes left these, which have neither a confirmed cause n
 | `RENAME` gets `42000` under some views with common tables. About 3.6% of generated queries with volatile calls get `42703` | fdb380dc refuses those queries too |
 | An interrupted restore in place can leave an extra `recovered-<id>` after a catalog restore | Nothing is lost |
 | An expired state gets 503 instead of 410 while the first page server is paused and not yet down | It ends with the pause |
+| With SQLite's assertions, `x LEFT JOIN (compound subquery) ON <condition without columns>` can fail `pT->prereqAll!=0 \|\| !ExprHasProperty(pX, EP_OuterON)` in `sqlite3WhereBegin` | Seed 51 of `generated_statements_match` reached it through the rewrite of a right join, which now skips that form. The cause is unknown, and a left join that is written so may have its condition applied as a filter |
