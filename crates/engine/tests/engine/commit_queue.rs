@@ -143,7 +143,7 @@ async fn read_that_a_deadlock_has_unlocked_still_waits_for_a_running_commit() {
     let [mut writer, mut reader, committer] = executor.start_updates().await;
     let batch = executor.queue_commits(&[committer]);
     let mut write = pin!(writer.query("UPDATE account SET balance = 2 WHERE id = 1"));
-    assert!(futures::poll!(&mut write).is_pending());
+    assert_blocked(write.as_mut()).await;
     let mut read = pin!(reader.query("SELECT sum(balance) FROM account WHERE id IN (0, 2)"));
     assert_blocked(read.as_mut()).await;
     executor.run_job().await;

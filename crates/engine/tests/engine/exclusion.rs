@@ -66,8 +66,7 @@ async fn exclusive_transaction_waits_at_its_start_and_cannot_fail() {
         {
             let mut begin = pin!(migration.query(&start));
             assert_blocked(begin.as_mut()).await;
-            client.query("COMMIT").await;
-            begin.await;
+            tokio::join!(client.query("COMMIT"), begin);
         }
         assert_eq!(migration.query("SELECT count(*) FROM event").await, ["1"]);
         migration.query(ADD_COLUMN).await;
